@@ -80,7 +80,7 @@ class LANDFALL_API Channel {
   [[nodiscard]] DrainHold hold_drains() const;
 
   /// For a send, and for a receive, that was posted with `buffer_follows`. It does nothing if the
-  /// operation has failed meanwhile. A buffer that is not valid cancels it, with that cause.
+  /// operation has failed meanwhile. A buffer that is not valid fails it, and its counterpart too.
   void supply_buffer(OperationId send, std::span<const ConstBuffer> pieces) const;
   void supply_buffer(OperationId receive, std::span<const MutableBuffer> pieces) const;
 

@@ -10,13 +10,15 @@
 #include "landfall/channel.hpp"
 #include "landfall/collectives.hpp"
 #include "landfall/store.hpp"
+#include "landfall/unawaited.hpp"
 
 namespace landfall {
 
 /// An operation that is already posted, for one `co_await` that yields its `Completion`.
 ///
 /// The coroutine resumes as a job of the ready queue, or carries straight on if that job has run.
-/// Dropping a `Pending` does not cancel the operation, which still borrows its buffer.
+/// Dropping a `Pending` does not cancel the operation, which still borrows its buffer. A failure
+/// that no `co_await` takes is reported as if the operation had no callback.
 class [[nodiscard]] Pending {
  public:
   /// Calls `post` with the callback to post with: `Pending([&](Callback done) { ... })`.
@@ -36,7 +38,15 @@ class [[nodiscard]] Pending {
     }
   }
   Pending(Pending&&) = default;
-  Pending& operator=(Pending&&) = default;
+  Pending& operator=(Pending&& other) noexcept {
+    Pending dropped(std::move(other));
+    std::swap(state_, dropped.state_);
+    std::swap(id_, dropped.id_);
+    return *this;
+  }
+  ~Pending() {
+    if (state_ && !state_->other_side_came && id_ != OperationId::none) detail::disown(id_);
+  }
 
   /// For `Channel::cancel`.
   [[nodiscard]] OperationId id() const { return id_; }
@@ -45,11 +55,16 @@ class [[nodiscard]] Pending {
 
  private:
   struct State {
+    ~State() {
+      if (leave_unheard) leave_unheard();
+    }
+
     void finish() {
       if (other_side_came.exchange(true)) waiter.resume();
     }
 
     Completion result{.error = {ErrorCode::cancelled}, .delivery = Delivery::not_delivered};
+    Function<void()> leave_unheard;  ///< Set while `result` is a failure that nobody has taken.
     std::coroutine_handle<> waiter;
     /// Of the callback and the suspending coroutine, whichever comes second goes on.
     std::atomic<bool> other_side_came = false;
@@ -65,6 +80,7 @@ class [[nodiscard]] Pending {
     }
 
     void operator()(Completion done) {
+      if (!done.ok()) state_->leave_unheard = detail::keep_unheard(done.error);
       state_->result = std::move(done);
       std::exchange(state_, nullptr)->finish();
     }
@@ -86,7 +102,10 @@ class [[nodiscard]] Pending {
       state->waiter = waiter;
       return !state->other_side_came.exchange(true);
     }
-    Completion await_resume() const { return std::move(state->result); }
+    Completion await_resume() const {
+      state->leave_unheard = {};
+      return std::move(state->result);
+    }
 
     State* state;
   };

@@ -33,7 +33,7 @@ class LANDFALL_API Node : public Channel {
   /// none starts afterwards, so the handler may use the node.
   ///
   /// If `close` would return an error now, this ends the process with that error and the status
-  /// `LANDFALL_EXIT_UNHEARD_FAILURE`. So does `exit(0)` while the node exists.
+  /// `LANDFALL_EXIT_UNHEARD_FAILURE`. `exit(0)` closes a node in the same way.
   ~Node();
 
   /// 0 in the rank's first process, and higher in each replacement.

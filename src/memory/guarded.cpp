@@ -97,8 +97,8 @@ void handle_fault(int signal, siginfo_t* info, void* context) {
   pass_on(*std::ranges::find(faults, signal, &Fault::signal), info, context);
 }
 
-/// Landfall may be part of a library that the program unloads.
-[[gnu::destructor]] void stop_catching_faults() {
+/// Landfall may be part of a library that the program unloads. At an exit, open nodes stop first.
+[[gnu::destructor(101)]] void stop_catching_faults() {
   for (const Fault& fault : faults) {
     struct sigaction current {};
     sigaction(fault.signal, nullptr, &current);

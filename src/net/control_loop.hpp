@@ -64,7 +64,9 @@ class ControlLoop final : public protocol::EngineHost {
   }
   /// Only for a callback that runs inside a turn.
   [[nodiscard]] bool has_session_with(Rank rank) { return engine_.peer(rank).is_live(); }
-  protocol::UnheardFailures& unheard_failures() { return engine_.ledger().unheard(); }
+  const std::shared_ptr<protocol::UnheardFailures>& unheard_failures() {
+    return engine_.ledger().unheard();
+  }
   /// A place for one idle worker to sleep and take turns. It may outlive the loop.
   std::unique_ptr<IdleWait> make_idle_wait();
 

@@ -6,6 +6,7 @@
 #include "node/exit_turn.hpp"
 #include "node/hold.hpp"
 #include "node/inner_posts.hpp"
+#include "node/unawaited.hpp"
 #include "wire/checksum.hpp"
 
 namespace landfall {
@@ -21,11 +22,14 @@ struct Inside : Channel {
   }
 };
 
-/// The store has nobody to tell of a refusal, and its gets are limited instead.
-detail::Draft allocate(detail::Core& core, Kind kind, Callback& callback, detail::Extras extras) {
-  if (!extras.is_inner || extras.alarm != nullptr) return core.allocate(kind, callback);
+/// The store has nobody to tell of a refusal, and its gets are limited instead. A collective counts
+/// as one operation, by its guard.
+detail::Draft allocate(Kind kind, Callback& callback, detail::Extras extras) {
+  if (extras.alarm != nullptr ? extras.is_guard : !extras.is_inner)
+    return detail::Core::allocate(kind, callback);
   detail::Draft operation(Operation::allocate_beyond_limit(kind));
   operation->callback = std::move(callback);
+  operation->on_completion = &detail::call_back_with_one_exit;
   return operation;
 }
 
@@ -49,8 +53,7 @@ OperationId post_standing(const Channel& channel, protocol::Standing standing, b
                 "a standing receive needs a handler, at least one tag, and room for one message");
     return OperationId::none;
   }
-  detail::Draft operation = core.allocate(Kind::standing, ended);
-  if (operation == nullptr) return OperationId::none;
+  detail::Draft operation = detail::Core::allocate(Kind::standing, ended);
   detail::address(*operation, channel.id(), Sources::any(), standing.tags.first, {});
   operation->account = std::make_shared<protocol::Standing>(std::move(standing));
   return post(core, std::move(operation), extras);
@@ -77,8 +80,7 @@ OperationId send(const Channel& channel, Rank destination, Tag tag,
                  std::span<const ConstBuffer> pieces, Callback callback, PostOptions options,
                  Extras extras) {
   Core& core = *Inside::core_of(channel);
-  Draft send = allocate(core, Kind::send, callback, extras);
-  if (send == nullptr) return OperationId::none;
+  Draft send = allocate(Kind::send, callback, extras);
   address(*send, channel.id(), destination, tag, options);
   send->awaits_buffer = options.buffer_follows;
   if (!send->awaits_buffer) set_buffer(*send, pieces);
@@ -89,8 +91,7 @@ OperationId receive(const Channel& channel, Sources sources, Tag tag,
                     std::span<const MutableBuffer> pieces, Callback callback, PostOptions options,
                     Extras extras) {
   Core& core = *Inside::core_of(channel);
-  Draft receive = allocate(core, Kind::receive, callback, extras);
-  if (receive == nullptr) return OperationId::none;
+  Draft receive = allocate(Kind::receive, callback, extras);
   address(*receive, channel.id(), std::move(sources), tag, options);
   receive->awaits_buffer = options.buffer_follows;
   if (!receive->awaits_buffer) set_buffer(*receive, pieces);
@@ -139,15 +140,18 @@ void hurry(const Channel& channel, OperationId receive, std::int32_t priority) {
   });
 }
 
-Callback begin_work(const Channel& channel, Callback callback) {
-  return [hold = Hold(Inside::core_of(channel), /*borrows_buffer=*/true),
-          callback = std::move(callback)](Completion done) mutable {
-    if (!callback) return hold.end(std::move(done.error));
-    hold.end({});  // First, as for a plain post: the callback itself may wait for a drain.
-    if (done.ok()) return callback(std::move(done));
-    // A collective's failure can come with the success of its last step.
-    with_one_exit([&] { callback(std::move(done)); });
-  };
+Callback begin_work(const Channel& channel, Callback callback, bool holds_drains) {
+  const std::shared_ptr<Core>& core = Inside::core_of(channel);
+  // The hold keeps the core.
+  return
+      [hold = Hold(core, /*borrows_buffer=*/true, channel.id(), holds_drains), &loop = core->loop,
+       id = channel.id(), callback = std::move(callback)](Completion done) mutable {
+        if (!callback) return hold.end(std::move(done.error));
+        hold.end({});  // First, as for a plain post: the callback itself may wait for a drain.
+        if (done.ok()) return callback(std::move(done));
+        // A collective's failure can come with the success of its last step.
+        tell_of_failure(loop.unheard_failures(), id, [&] { callback(std::move(done)); });
+      };
 }
 
 void push(const Channel& channel, Job& job) { push(channel, Batch(&job)); }
@@ -240,7 +244,10 @@ ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Call
 
 void Channel::on_room(Function<void()> callback) const {
   const auto alive = core_;
-  if (callback) alive->copy_budget->on_room(std::move(callback));
+  if (!callback) return;
+  // A copy needs an operation as well as its bytes.
+  Job* const job = Job::from(std::move(callback));
+  Operation::on_room(*Job::from([budget = alive->copy_budget, job] { budget->on_room(*job); }));
 }
 
 OperationId Channel::receive(Sources sources, Tag tag, MutableBuffer buffer, Callback callback,

@@ -33,8 +33,8 @@ class CopyBudget {
     notify();
   }
 
-  void on_room(Function<void()> callback) {
-    waiting_.push(Batch(Job::from(std::move(callback))));
+  void on_room(Job& job) {
+    waiting_.push(Batch(&job));
     notify();
   }
 

@@ -221,7 +221,7 @@ void Core::close() {
 }
 
 void Core::insist_on_no_unheard_failure() {
-  end_process_over(loop.unheard_failures().take(), rank);
+  end_process_over(loop.unheard_failures()->take(), rank);
 }
 
 void Core::refuse(Callback callback, Completion result, ErrorCode code, std::string message,
@@ -243,21 +243,28 @@ void Core::refuse(Callback callback, Completion result, ErrorCode code, std::str
 Draft Core::allocate(Operation::Kind kind, Callback& callback) {
   Draft operation(Operation::allocate(kind));
   if (operation == nullptr) {
-    refuse(std::move(callback), {}, ErrorCode::no_room,
-           fmt::format("this process has reached its limit of {} pending operations",
-                       max_pending_operations),
-           kind == Operation::Kind::send);
-  } else {
-    operation->callback = std::move(callback);
-    operation->on_completion = &call_back_with_one_exit;
+    operation.reset(Operation::allocate_beyond_limit(kind));
+    operation->failure = protocol::make_cause(
+        ErrorCode::no_room,
+        fmt::format("this process has reached its limit of {} pending operations",
+                    max_pending_operations));
   }
+  operation->callback = std::move(callback);
+  operation->on_completion = &call_back_with_one_exit;
   return operation;
 }
 
-bool Core::validate(Draft& operation) {
+bool Core::validate(Draft& operation, bool has_matched) {
   if (std::string fault = fault_in(*operation, size); !fault.empty())
     operation->failure = protocol::make_cause(ErrorCode::invalid_argument, std::move(fault));
+  if (!has_matched) gaps_.note_post(*operation, size);
   if (!operation->failure) return true;
+  if (operation->kind != Operation::Kind::send && operation->kind != Operation::Kind::receive) {
+    refuse(std::move(operation->callback),
+           {.peer = operation->names_one_peer() ? operation->peer() : 0, .tag = operation->tag},
+           operation->failure->code, operation->failure->text);
+    return false;
+  }
   loop.post(*operation.release(), [](Operation& refused) {
     refused.engine->ledger().open(refused);
     refused.engine->ledger().complete(refused);

@@ -9,6 +9,7 @@
 #include "net/control_loop.hpp"
 #include "node/buffers.hpp"
 #include "node/copy_budget.hpp"
+#include "node/gaps.hpp"
 #include "node/handler_gate.hpp"
 #include "node/observing/observers.hpp"
 #include "node/views/agent.hpp"
@@ -38,16 +39,16 @@ class Core : public std::enable_shared_from_this<Core> {
   /// Completes a post that the engine never sees. Without a callback, the next drain is told.
   void refuse(Callback callback, Completion result, ErrorCode code, std::string message,
               bool is_send = false);
-  /// Null if the process has too many pending, and then the post has been refused.
-  Draft allocate(protocol::Operation::Kind kind, Callback& callback);
-  /// Posts it, or refuses it if its ranks or its buffers are not valid.
+  /// If the process has too many pending, it comes with its `failure`.
+  static Draft allocate(protocol::Operation::Kind kind, Callback& callback);
+  /// Posts it, or refuses it if it has a `failure`, or its ranks or its buffers are not valid.
   OperationId post(Draft operation);
   /// Hands the buffer of `carrier`, which is never posted itself, to the operation with that id.
   void supply_buffer(OperationId id, Draft carrier);
   /// Runs `work` on the control thread.
   void command(Function<void(protocol::Engine&)> work);
-  /// False if it was not valid, and has been refused.
-  bool validate(Draft& operation);
+  /// False if it has been refused. Unless it has matched already, it keeps its place on its tag.
+  bool validate(Draft& operation, bool has_matched = false);
 
   const Rank rank;
   const Rank size;
@@ -66,6 +67,7 @@ class Core : public std::enable_shared_from_this<Core> {
   net::ControlLoop loop;
 
  private:
+  Gaps gaps_{loop};
   Observers observers_{loop};
   os::Thread thread_;
   std::once_flag joined_;

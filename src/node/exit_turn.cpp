@@ -11,6 +11,8 @@
 #include <thread>
 #include <utility>
 
+#include "node/unawaited.hpp"
+
 namespace landfall::detail {
 namespace {
 
@@ -52,6 +54,7 @@ void take_turn() {
 // These are out of line, since a scheduler may resume a callback on another thread.
 
 [[gnu::noinline]] void enter() {
+  forget_origin();
   ++depth;
   ++running;
   if (!std::exchange(has_handler, true) || is_exiting) std::atexit(take_turn);
@@ -72,8 +75,13 @@ void with_one_exit(absl::FunctionRef<void()> report) {
 
 void call_back_with_one_exit(protocol::Operation& operation) {
   if (!operation.failure || !operation.callback) return protocol::Operation::call_back(operation);
-  with_one_exit([&] { protocol::Operation::call_back(operation); });
+  // With no callback, a receive's failure would not end the process either.
+  const bool is_receive = operation.kind == protocol::Operation::Kind::receive;
+  tell_of_failure(is_receive ? nullptr : operation.untold.among(), operation.channel,
+                  [&] { protocol::Operation::call_back(operation); });
 }
+
+bool are_others_reporting() { return running > std::max(depth, 0); }
 
 bool is_exiting_alone() { return role == Role::first && running <= depth; }
 

@@ -12,6 +12,8 @@ namespace landfall::detail {
 void with_one_exit(absl::FunctionRef<void()> report);
 /// As `Operation::call_back`, and `with_one_exit` if it has failed.
 void call_back_with_one_exit(protocol::Operation& operation);
+/// Whether any such code runs on another thread, which may be about to give the process a status.
+bool are_others_reporting();
 /// Whether this thread is the one that got through, and all other such code has returned or is
 /// held.
 bool is_exiting_alone();

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "landfall/error.hpp"
+#include "landfall/types.hpp"
 
 namespace landfall::detail {
 
@@ -12,13 +13,14 @@ class Core;
 class Hold {
  public:
   /// If `borrows_buffer` is set, drains wait for it even after the node has closed.
-  Hold(std::shared_ptr<Core> core, bool borrows_buffer);
+  Hold(std::shared_ptr<Core> core, bool borrows_buffer, ChannelId channel = 0,
+       bool holds_drains = true);
   Hold(Hold&& other) noexcept;
   Hold& operator=(Hold&&) = delete;
   ~Hold() { end({}); }
 
   /// `unheard` is a failure that no callback was told of. The first drain after the hold began
-  /// reports it. Only the first call counts.
+  /// reports it, or else `close` or the exit status. Only the first call counts.
   void end(Error unheard);
 
  private:

@@ -54,7 +54,9 @@ void abandon(const Channel& channel, OperationId receive);
 void hurry(const Channel& channel, OperationId receive, std::int32_t priority);
 
 /// Holds drains until the callback returned is called, for work that borrows a buffer from now on.
-Callback begin_work(const Channel& channel, Callback callback);
+/// Until then it fails an `exit(0)`, even without `holds_drains`. With no callback, its failure is
+/// reported as a send's is.
+Callback begin_work(const Channel& channel, Callback callback, bool holds_drains = true);
 /// Hands a job to the node's workers, even if the program's queue object has been destroyed.
 void push(const Channel& channel, Job& job);
 void push(const Channel& channel, Batch jobs);

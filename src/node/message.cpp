@@ -67,8 +67,7 @@ void Offer::accept_scatter(std::span<const MutableBuffer> pieces, Callback callb
   // throws.
   Offer taken(core_, std::exchange(id_, OperationId::none), channel_, source_, tag_, size_,
               header_);
-  detail::Draft receive = taken.core_->allocate(Operation::Kind::receive, callback);
-  if (receive == nullptr) return;
+  detail::Draft receive = detail::Core::allocate(Operation::Kind::receive, callback);
   detail::address(*receive, channel_, source_, tag_, options);
   receive->posted_at = os::ElapsedClock::now();
   detail::set_buffer(*receive, pieces);
@@ -76,7 +75,7 @@ void Offer::accept_scatter(std::span<const MutableBuffer> pieces, Callback callb
     receive->failure =
         protocol::make_cause(ErrorCode::invalid_argument, "an offer is accepted with its buffer");
   }
-  if (!taken.core_->validate(receive)) return;
+  if (!taken.core_->validate(receive, /*has_matched=*/true)) return;
   receive->message_id = static_cast<std::uint64_t>(std::exchange(taken.id_, OperationId::none));
   taken.core_->loop.post(*receive.release(), [](Operation& accepted) {
     accepted.engine->standing().accept(accepted.message_id, accepted);

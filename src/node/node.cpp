@@ -67,16 +67,14 @@ void Node::watch(Sources peers) const {
 }
 
 void Node::readmit(Rank peer, Callback callback) const {
-  detail::Draft operation = core_->allocate(Operation::Kind::readmit, callback);
-  if (operation == nullptr) return;
+  detail::Draft operation = detail::Core::allocate(Operation::Kind::readmit, callback);
   operation->sources = peer;
   core_->post(std::move(operation));
 }
 
 void Node::drain(Callback callback) const {
   if (!callback) return;  // It would take an error that the next drain should have.
-  if (detail::Draft operation = core_->allocate(Operation::Kind::drain, callback))
-    core_->post(std::move(operation));
+  core_->post(detail::Core::allocate(Operation::Kind::drain, callback));
 }
 
 void Node::inspect(Function<void(Snapshot)> callback) const {
@@ -105,7 +103,7 @@ std::unique_ptr<IdleWait> Node::make_idle_wait() const {
 Error Node::close() const {
   const auto core = core_;  // One of the last callbacks may destroy this node.
   core->close();
-  const auto [sends, first] = core->loop.unheard_failures().take();
+  const auto [sends, first] = core->loop.unheard_failures()->take();
   if (sends == 0) return {};
   Error error{first->code, first->text};
   if (sends > 1) error.message += fmt::format(" (the first of {} sends that failed)", sends);

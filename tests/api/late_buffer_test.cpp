@@ -149,7 +149,9 @@ TEST(LateBuffer, ThatIsNotValidLetsNoLaterPostTakeItsPlace) {
   const ConstBuffer null(nullptr, 100);
   nodes[0].supply_buffer(held.id(), {&null, 1});
   EXPECT_THAT(held.wait(), UndeliveredWith(ErrorCode::invalid_argument));
-  EXPECT_THAT(behind.wait(), UndeliveredWith(ErrorCode::cancelled));
+  EXPECT_THAT(receive(nodes[1], 0, tag, 100).wait(), FailedWith(ErrorCode::invalid_argument));
+  EXPECT_TRUE(receive(nodes[1], 0, tag, 100).holds(100));
+  EXPECT_THAT(behind.wait(), Succeeded());
 
   const auto matched = receive(nodes[1], 0, tag, 100, late);
   const auto sent = send(nodes[0], 1, tag, pattern(100));

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <thread>
 
+#include "landfall/coroutine.hpp"
 #include "landfall/landfall.h"
 #include "tests/support/nodes.hpp"
 #include "tests/support/transfer.hpp"
@@ -78,6 +79,54 @@ TEST(UnheardFailure, IsReturnedInC) {
   EXPECT_EQ(landfall_close(node), landfall_ok);
   landfall_node_free(node);
   landfall_queue_free(pool);
+}
+
+/// Returns once the callbacks that were queued before it have run.
+void pass_through(ThreadPool& only_worker) {
+  block_on<bool>(
+      [&](auto then) { only_worker.submit([then = std::move(then)]() mutable { then(true); }); });
+}
+
+TEST(UnheardFailure, OfADroppedPendingGoesToTheDrainOrToClose) {
+  Nodes nodes(2);
+  const Bytes record = pattern(100);
+  std::ignore = async_send(nodes[0], 1, tag, record);
+  const Completions drained;
+  nodes[0].drain(drained);
+  EXPECT_THAT(receive(nodes[1], 0, tag, 1).wait(), FailedWith(ErrorCode::too_large));
+  EXPECT_THAT(drained.next(), FailedWith(ErrorCode::too_large));
+  std::ignore = async_send(nodes[0], 1, tag, record);
+  EXPECT_TRUE(nodes[0].close());
+}
+
+TEST(UnheardFailure, ThatAPendingHoldsGoesToTheNextDrainOnceItIsDropped) {
+  Nodes nodes(1);
+  const auto refused_collective = [&] {
+    return Pending([&](Callback done) {
+      Collectives(nodes[0].channel(1)).multicast(0, max_multicast_tag + 1, {}, std::move(done));
+    });
+  };
+  for (const bool is_send : {true, false}) {
+    std::optional held(is_send ? async_send(nodes[0], 99, tag, {}) : refused_collective());
+    EXPECT_THAT(drain(nodes[0]), Succeeded());
+    pass_through(nodes.pool(0));
+    held.reset();
+    EXPECT_THAT(drain(nodes[0]), FailedWith(ErrorCode::invalid_argument));
+  }
+  EXPECT_FALSE(nodes[0].close());
+}
+
+Detached await_into(Pending pending, Completions done) { done(co_await pending); }
+
+TEST(UnheardFailure, IsNoneThatWasAwaitedOrCancelled) {
+  Nodes nodes(1);
+  const Completions awaited;
+  await_into(async_send(nodes[0], 99, tag, {}), awaited);
+  EXPECT_FALSE(awaited.next().ok());
+  nodes[0].cancel(async_send(nodes[0], 0, tag, {}).id());
+  nodes[0].cancel(async_receive(nodes[0], 0, tag + 1, {}).id());
+  EXPECT_THAT(drain(nodes[0]), Succeeded());
+  EXPECT_FALSE(nodes[0].close());
 }
 
 // NOLINTNEXTLINE(concurrency-mt-unsafe): it is what is tested
@@ -166,6 +215,76 @@ TEST_F(UnheardFailureDeathTest, LeavesAnExitWithAnErrorItsOwnStatus) {
     send_records(node, 0);
     call_exit(7);
   });
+}
+
+void occupy_the_worker(const Node& node) {
+  node.ready_queue().push(Batch(Job::from([] { std::this_thread::sleep_for(patience); })));
+}
+
+TEST_F(UnheardFailureDeathTest, IsThatOfASendWhoseCallbackIsStillQueued) {
+  expect_end(failed, "before a callback", [](Node& node) {
+    occupy_the_worker(node);
+    Node(std::move(node)).send(0, tag, {}, [](const Completion&) {});
+    call_exit(0);
+  });
+}
+
+TEST_F(UnheardFailureDeathTest, IsThatOfADrainWhoseCallbackIsStillQueued) {
+  expect_end(failed, "before a callback.*tag 7", [](Node& node) {
+    occupy_the_worker(node);
+    send_records(node, 0);
+    node.drain([](const Completion&) {});
+    node.close();
+    call_exit(0);
+  });
+}
+
+TEST_F(UnheardFailureDeathTest, IsThatOfAQueuedReceiveUnlessItOnlyStoppedWaiting) {
+  for (const Rank source : {0, 99}) {
+    expect_end(source == 0 ? 0 : failed, "", [source](Node& node) {
+      occupy_the_worker(node);
+      node.receive(source, tag, {}, [](const Completion&) {});
+      node.close();
+      call_exit(0);
+    });
+  }
+}
+
+TEST_F(UnheardFailureDeathTest, IsNoneIfThePoolRunsItsCallbackAfterTheNodeIsGone) {
+  expect_end(0, "^heard$", [](Node& node) {
+    node.ready_queue().push(Batch(Job::from([] { std::this_thread::sleep_for(a_while); })));
+    node.send(0, tag, {}, [](const Completion&) { std::fputs("heard", stderr); });
+  });
+}
+
+TEST_F(UnheardFailureDeathTest, IsThatOfACollectiveWithNoCallback) {
+  expect_end(failed, "largest tag",
+             [](Node& node) { node.collectives().multicast(0, max_multicast_tag + 1, {}, {}); });
+}
+
+TEST_F(UnheardFailureDeathTest, FailsAQuickExitWithZeroOnly) {
+  for (const int status : {0, 3}) {
+    expect_end(status == 0 ? failed : status, "", [status](Node& node) {
+      send_records(node, 0);
+      std::quick_exit(status);
+    });
+  }
+}
+
+TEST_F(UnheardFailureDeathTest, InANodeThatExitDestroysLeavesAnErrorItsOwnStatus) {
+  for (const int status : {0, 3}) {
+    expect_end(status == 0 ? failed : status, "3 of its sends", [status](Node& node) {
+      static const Node lasting = std::move(node);
+      send_records(lasting, 0);
+      call_exit(status);
+    });
+    expect_end(status == 0 ? failed : status, "3 of its sends", [status](Node& node) {
+      static const Node* const freed_by_a_handler = new Node(std::move(node));
+      std::atexit([] { delete freed_by_a_handler; });
+      send_records(*freed_by_a_handler, 0);
+      call_exit(status);
+    });
+  }
 }
 
 TEST_F(UnheardFailureDeathTest, IsNoneIfOnlyTheConfirmationsWereMissingAtExit) {

@@ -25,6 +25,17 @@ CauseRef failure_of(const Operation& operation, const Cause& cause) {
   return make_cause(cause.code, fmt::format("{} failed: {}", operation.describe(), cause.text));
 }
 
+/// A program may exit with receives pending, so it need not hear that one has merely stopped
+/// waiting. That is also what the loss of a member means to a receive in a view.
+bool must_be_heard(const Operation& operation) {
+  if (operation.kind != Kind::receive) return operation.kind == Kind::send;
+  const ErrorCode code = operation.failure->code;
+  if (operation.is_in_collective()) return false;  // The collective has a hold.
+  if (code == ErrorCode::peer_lost) return view_of(operation.channel) == 0;
+  return code == ErrorCode::too_large || code == ErrorCode::invalid_argument ||
+         code == ErrorCode::no_room;
+}
+
 }  // namespace
 
 [[gnu::noinline]] void Ledger::switch_to(ChannelId channel) {
@@ -52,9 +63,7 @@ void Ledger::open(Operation& operation) {
     use_channel(operation.channel).operations.push_back(operation);
   }
   if (operation.revoke_on_close) ++to_revoke_on_close_[operation.channel];
-  // The program waits for the steps of its collectives, on whichever thread they run.
-  const bool is_hidden = operation.is_inner && operation.alarm == nullptr;
-  if (operation.unannounced || is_hidden || operation.kind == Kind::standing ||
+  if (operation.unannounced || operation.is_hidden() || operation.kind == Kind::standing ||
       operation.kind == Kind::readmit) {
     return;
   }
@@ -76,41 +85,69 @@ void Ledger::complete(Operation& operation) {
   if (was_oldest) complete_drains();
 }
 
-void Ledger::note_failure(const Operation& operation) {
+void Ledger::note_failure(Operation& operation) {
   const std::uint64_t view = view_of(operation.channel);
-  if (view != 0 && view < present_view_) return;
-  if (!operation.callback && operation.by_age.is_linked()) {
+  if (operation.is_hidden() || (view != 0 && view < present_view_)) return;
+  // Whoever cancels an operation and then walks away has no question left.
+  if (operation.is_disowned && operation.failure->code == ErrorCode::cancelled) return;
+  const bool has_listener = operation.callback && !operation.is_disowned;
+  if (!has_listener && operation.by_age.is_linked()) {
     if (CauseRef& error = error_of_drain_after(operation.order, view != 0); !error)
       error = failure_of(operation, *operation.failure);
   }
-  if (operation.kind == Kind::send && !(operation.callback && is_reporting_))
+  if (has_listener && is_reporting_) {
+    if (must_be_heard(operation)) operation.untold = {unheard_, operation.failure};
+  } else if (operation.kind == Kind::send) {
     note_unheard(operation, *operation.failure);
+  }
+}
+
+void Ledger::complete_early(Operation& operation, CauseRef failure) {
+  Operation& report = *Operation::allocate_beyond_limit(operation.kind);
+  report.order = operation.order;
+  report.channel = operation.channel;
+  report.tag = operation.tag;
+  report.sources = operation.sources;
+  report.header = operation.header;
+  report.label = operation.label;
+  report.is_disowned = operation.is_disowned;
+  report.callback = std::exchange(operation.callback, {});
+  report.on_completion = operation.on_completion;
+  report.failure = std::move(failure);
+  if (not_taken_ != pending_.end() && &*not_taken_ == &operation) ++not_taken_;
+  report.by_age.swap_nodes(operation.by_age);
+  operation.is_inner = true;
+  ++open_count_;
+  complete(report);
 }
 
 void Ledger::excuse_views_before(std::uint64_t view) {
   present_view_ = view;
   unreported_in_view_ = nullptr;
-  unheard_.excuse_views();
+  unheard_->excuse_views_before(view);
 }
 
 void Ledger::open(Hold& hold) {
   hold.order = ++opened_;
+  if (!hold.holds_drains) return holds_beside_drains_.push_back(hold);
   (hold.borrows_buffer ? holds_with_buffers_ : holds_).push_back(hold);
 }
 
 void Ledger::complete(Hold& hold, const CauseRef& unheard) {
   hold.by_age.unlink();
-  if (CauseRef& error = error_of_drain_after(hold.order); !error) error = unheard;
+  if (!unheard) return;
+  unheard_->add(drains_completed_ + drains_before(hold.order), view_of(hold.channel),
+                [&] { return unheard; });
 }
 
 void Ledger::note_refusal(const CauseRef& cause, bool is_send) {
   if (!unreported_) unreported_ = cause;
-  if (is_send) unheard_.add(drains_completed_ + drains_.size(), false, [&] { return cause; });
+  if (is_send) unheard_->add(drains_completed_ + drains_.size(), 0, [&] { return cause; });
 }
 
 void Ledger::note_unheard(const Operation& send, const Cause& cause) {
-  unheard_.add(drains_completed_ + drains_before(send.order), view_of(send.channel) != 0,
-               [&] { return failure_of(send, cause); });
+  unheard_->add(drains_completed_ + drains_before(send.order), view_of(send.channel),
+                [&] { return failure_of(send, cause); });
 }
 
 void Ledger::give_up_sends() {
@@ -119,6 +156,17 @@ void Ledger::give_up_sends() {
     const bool has_succeeded = operation.stage == Operation::Stage::decided && !operation.failure;
     if (operation.kind == Kind::send && !has_succeeded) note_unheard(operation, exited);
   }
+}
+
+void Ledger::give_up_work() {
+  const auto give_up = [this](const Hold& hold) {
+    unheard_->add(UnheardFailures::next_drain, view_of(hold.channel), [] {
+      return make_cause(ErrorCode::closed,
+                        "the process exited while a collective or a save was pending");
+    });
+  };
+  std::ranges::for_each(holds_with_buffers_, give_up);
+  std::ranges::for_each(holds_beside_drains_, give_up);
 }
 
 std::size_t Ledger::drains_before(std::uint64_t order) const {
@@ -176,7 +224,8 @@ void Ledger::complete_drains() {
     Operation& drain = *drains_.front();
     drains_.pop_front();
     if (!drain.failure && has_any_before(holds_, drain)) drain.failure = holds_end_;
-    if (is_reporting_) unheard_.note_reported_by(drains_completed_);
+    if (is_reporting_ && unheard_->report_by(drains_completed_, drain.failure))
+      drain.untold = {unheard_, drain.failure};
     ++drains_completed_;
     queue(drain);
   }

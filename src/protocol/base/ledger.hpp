@@ -18,13 +18,15 @@ class OtherWaits;
 struct Hold {
   std::uint64_t order = 0;      ///< As an operation's.
   bool borrows_buffer = false;  ///< Then not even closing gives it up.
+  bool holds_drains = true;     ///< Otherwise only an exit takes note of it.
+  ChannelId channel = 0;
   ListHook by_age;
 };
 
 /// Every operation enters and leaves through here, which is why each completes exactly once.
 ///
 /// A failure that no callback hears belongs to the first drain after the call that accepted it.
-/// Until that drain completes, a send's failure is also among the `unheard`.
+/// Until that drain completes, the failure of a send or a hold is also among the `unheard`.
 class Ledger {
  public:
   using AgeList = List<Operation, &Operation::by_age>;
@@ -32,6 +34,8 @@ class Ledger {
   void open(Operation& operation);
   [[nodiscard]] Operation* find(std::uint64_t id) const { return Operation::find(id, *this); }
   void complete(Operation& operation);
+  /// Reports the failure now. The operation stays open, as one of the library's own.
+  void complete_early(Operation& operation, CauseRef failure);
   /// Ends an operation that has no callback and that the application has never seen.
   void discard(Operation& operation);
   /// Drains that come later wait for it.
@@ -43,10 +47,12 @@ class Ledger {
   /// The program has gone on to that view, so it has heard that the earlier ones have failed.
   void excuse_views_before(std::uint64_t view);
   /// Any thread may use these.
-  UnheardFailures& unheard() { return unheard_; }
+  [[nodiscard]] const std::shared_ptr<UnheardFailures>& unheard() const { return unheard_; }
   /// The process is exiting, so no callback can be relied on. None is queued from now on, and every
   /// send that fails is unheard.
   void stop_reporting() { is_reporting_ = false; }
+  /// Adds to the `unheard` each hold that borrows a buffer.
+  void give_up_work();
   /// Adds to the `unheard` each pending send that is not known to have succeeded.
   void give_up_sends();
   /// No post can succeed any more, so drains fail with `cause` rather than wait for a hold.
@@ -105,19 +111,20 @@ class Ledger {
   /// Of the pending drains.
   [[nodiscard]] std::size_t drains_before(std::uint64_t order) const;
   void note_unheard(const Operation& send, const Cause& cause);
-  void note_failure(const Operation& operation);
+  void note_failure(Operation& operation);
   CauseRef& error_of_drain_after(std::uint64_t order, bool is_in_a_view = false);
 
   AgeList pending_;
   AgeList::iterator not_taken_ = pending_.end();  ///< For `take_next_posted_by`.
   List<Hold, &Hold::by_age> holds_;
   List<Hold, &Hold::by_age> holds_with_buffers_;
+  List<Hold, &Hold::by_age> holds_beside_drains_;
   std::deque<Operation*> drains_;  ///< Oldest first.
   CauseRef holds_end_;
   Table<OnChannel> by_channel_;
   OnChannel* last_used_ = &by_channel_.find_or_add({});    ///< The only one that may be empty.
   std::map<ChannelId, std::uint32_t> to_revoke_on_close_;  ///< With a count of operations.
-  UnheardFailures unheard_;
+  const std::shared_ptr<UnheardFailures> unheard_ = std::make_shared<UnheardFailures>();
   std::uint64_t drains_completed_ = 0;
   bool is_reporting_ = true;
   std::uint64_t opened_ = 0;

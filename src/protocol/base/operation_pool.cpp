@@ -2,16 +2,27 @@
 // may wait in a ready queue for longer than its node lives. An id is a slot and a count of its
 // uses, so looking one up takes no hashing and a stale id finds nothing. A slot whose count is used
 // up is never taken again, so no id repeats.
+//
+// The program's posts and the library's own have separate stocks of slots. So the size of the first
+// is the limit on pending operations, and no post has to count them.
 
 #include <atomic>
 
 #include "landfall/handover.hpp"
+#include "landfall/job_stack.hpp"
 #include "protocol/base/kept_slot.hpp"
 #include "protocol/base/operation.hpp"
 #include "protocol/base/prefetch.hpp"
 
 namespace landfall::protocol {
 namespace {
+
+struct alignas(64) Stock {
+  /// The first free slot plus one, under a count of changes that defeats the ABA problem.
+  std::atomic<std::uint64_t> free_list{0};
+  alignas(64) std::atomic<std::uint32_t> next_new;
+  const std::uint32_t end;
+};
 
 struct alignas(64) Slot {
   std::atomic<const Ledger*> claimant{nullptr};
@@ -31,15 +42,19 @@ constexpr std::uint32_t max_slots = 64 * max_pending_operations;
 constexpr std::uint32_t no_slot = max_slots;
 
 std::array<std::atomic<Block*>, max_slots / slots_per_block> blocks;
-std::atomic<std::uint32_t> slots_made{0};
-/// The first free slot plus one, under a count of changes that defeats the ABA problem.
-alignas(64) std::atomic<std::uint64_t> free_list{0};
+constinit Stock programs{.next_new = 0, .end = max_pending_operations};
+constinit Stock librarys{.next_new = max_pending_operations, .end = max_slots};
+alignas(64) constinit JobStack waiting_for_room;
 thread_local std::uint32_t kept_slot = no_slot;
 
 std::uint32_t index_of(std::uint64_t id) { return static_cast<std::uint32_t>(id); }
 std::uint64_t pack(std::uint64_t count, std::uint32_t index) { return count << 32 | index; }
 Slot& slot_at(std::uint32_t index) {
   return (*blocks[index / slots_per_block].load())[index % slots_per_block];
+}
+
+Stock& stock_of(std::uint32_t index) {
+  return index < max_pending_operations ? programs : librarys;
 }
 
 /// Null if no such slot has been made.
@@ -49,10 +64,10 @@ Slot* slot_of(std::uint64_t id) {
   return exists ? &slot_at(index) : nullptr;
 }
 
-std::uint32_t make_slot(std::uint32_t limit) {
-  std::uint32_t index = slots_made.load();
+std::uint32_t make_slot(Stock& stock) {
+  std::uint32_t index = stock.next_new.load();
   do {
-    if (index >= limit) return no_slot;
+    if (index >= stock.end) return no_slot;
     // The block comes first, or a failure to allocate it would lose the slot for good.
     auto& block = blocks[index / slots_per_block];
     if (block.load() == nullptr) {
@@ -61,12 +76,14 @@ std::uint32_t make_slot(std::uint32_t limit) {
       Block* none = nullptr;
       if (!block.compare_exchange_strong(none, fresh)) delete fresh;
     }
-  } while (!slots_made.compare_exchange_weak(index, index + 1));
+  } while (!stock.next_new.compare_exchange_weak(index, index + 1));
   return index;
 }
 
-std::uint32_t take_slot(std::uint32_t limit) {
-  if (kept_slot != no_slot) return std::exchange(kept_slot, no_slot);
+std::uint32_t take_slot(Stock& stock) {
+  if (kept_slot != no_slot && &stock_of(kept_slot) == &stock)
+    return std::exchange(kept_slot, no_slot);
+  auto& free_list = stock.free_list;
   std::uint64_t head = free_list.load();
   while (index_of(head) != 0) {
     const std::uint32_t index = index_of(head) - 1;
@@ -74,11 +91,11 @@ std::uint32_t take_slot(std::uint32_t limit) {
     const std::uint32_t next = slot_at(index).next_free.load(std::memory_order_relaxed);
     if (free_list.compare_exchange_weak(head, pack((head >> 32) + 1, next))) return index;
   }
-  return make_slot(limit);
+  return make_slot(stock);
 }
 
-Operation* construct(Operation::Kind kind, std::uint32_t limit) {
-  const std::uint32_t index = take_slot(limit);
+Operation* construct(Operation::Kind kind, Stock& stock) {
+  const std::uint32_t index = take_slot(stock);
   if (index == no_slot) return nullptr;
   Slot& slot = slot_at(index);
   detail::take_over_at(&slot);
@@ -98,20 +115,28 @@ std::uint32_t destroy(Operation& operation) {
 void free_slot(std::uint32_t index) {
   if (index == no_slot) return;
   detail::hand_over_at(&slot_at(index));
+  auto& free_list = stock_of(index).free_list;
   std::uint64_t head = free_list.load();
   do {
     slot_at(index).next_free.store(index_of(head), std::memory_order_relaxed);
   } while (!free_list.compare_exchange_weak(head, pack((head >> 32) + 1, index + 1)));
+  if (!waiting_for_room.empty() && &stock_of(index) == &programs) waiting_for_room.take().run_all();
 }
 
 }  // namespace
 
-Operation* Operation::allocate(Kind kind) { return construct(kind, max_pending_operations); }
+Operation* Operation::allocate(Kind kind) { return construct(kind, programs); }
 
 Operation* Operation::allocate_beyond_limit(Kind kind) {
-  Operation* const operation = construct(kind, max_slots);
+  Operation* const operation = construct(kind, librarys);
   if (operation == nullptr) throw std::bad_alloc();
   return operation;
+}
+
+void Operation::on_room(Job& job) {
+  waiting_for_room.push(Batch(&job));
+  if (index_of(programs.free_list.load()) != 0 || programs.next_new.load() < programs.end)
+    waiting_for_room.take().run_all();
 }
 
 void Operation::recycle() { free_slot(destroy(*this)); }
@@ -119,7 +144,8 @@ void Operation::recycle() { free_slot(destroy(*this)); }
 KeptSlot::KeptSlot(Operation& finished) {
   const std::uint32_t index = destroy(finished);
   // Near the limit, another thread's post could be refused for want of it.
-  const bool are_scarce = slots_made.load(std::memory_order_relaxed) > max_pending_operations / 2;
+  const bool are_scarce =
+      programs.next_new.load(std::memory_order_relaxed) > max_pending_operations / 2;
   free_slot(are_scarce ? index : std::exchange(kept_slot, index));
 }
 

@@ -42,6 +42,7 @@ void Deliveries::match(Operation& receive, const Envelope& envelope) {
   receive.eager = envelope.eager;
   receive.patient = envelope.patient;
   receive.owes_confirm = true;
+  if (envelope.refusal != ErrorCode::ok) receive.refusal = envelope.refusal;
   if (receive.priority == 0) receive.priority = envelope.priority;
   if (!receive.by_peer.is_linked()) enrol(receive);
   if (receive.bucket == nullptr) receive.bucket = &matcher_.find_or_add(envelope.key);
@@ -49,7 +50,11 @@ void Deliveries::match(Operation& receive, const Envelope& envelope) {
 }
 
 void Deliveries::fill(Operation& receive, std::span<const std::byte> eager_payload) {
-  if (!receive.fits()) {
+  if (receive.refusal != ErrorCode::ok) {
+    failures_.set_failure(receive, other_end_refused(receive.refusal));
+    receive.bad_buffer = BadBuffer::refused;
+    receive.head.reset();
+  } else if (!receive.fits()) {
     failures_.set_failure(receive, wrong_size(receive.size, receive.capacity));
     receive.head.reset();
   } else if (receive.eager && !receive.head) {
@@ -120,7 +125,7 @@ void Deliveries::give_up_pulling(Operation& receive, const CauseRef& cause) {
 }
 
 void Deliveries::handle_filled(Operation& receive) {
-  if (receive.bad_buffer != BadBuffer::none) {
+  if (receive.bad_buffer != BadBuffer::none && !receive.failure) {
     failures_.set_failure(receive, bad_buffer(receive, receive.bad_buffer));
   }
   decide(receive);

@@ -167,6 +167,7 @@ struct Envelope {
   std::uint64_t sequence = 0;    ///< Its place in its session's stream.
   std::uint32_t header = 0;      ///< The user's.
   BundlePlace place{};
+  ErrorCode refusal = ErrorCode::ok;  ///< As its send's.
 
   /// Whether its payload is in its own frame.
   [[nodiscard]] bool is_record() const { return eager && head_bytes == 0; }

@@ -157,9 +157,11 @@ void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const s
                     .header = user_header_in(frame)};
   switch (frame.type) {
     case FrameType::eager:
+      envelope.refusal = frame.code;
       fetches().note_eager(peer, frame.size);
       return handle_message(peer, envelope, payload);
     case FrameType::announce:
+      envelope.refusal = frame.code;
       if (frame.extra != 0 && frame.extra == frame.size && frame.size <= wire::max_head_bytes) {
         envelope.head_bytes = frame.extra;
         envelope.eager = frame.size <= wire::max_eager_bytes;

@@ -77,6 +77,7 @@ void count_success(PeerCounters& counters, const Operation& send, Time now) {
 
 wire::Frame header_of(const Operation& send, FrameType type) {
   wire::Frame frame{.type = type,
+                    .code = send.refusal,
                     .patient = send.patient && type == FrameType::eager,
                     .channel = send.channel,
                     .tag = send.tag,
@@ -291,7 +292,7 @@ void Outbox::handle_link_dropped(Peer& peer) {
   auto& sends = peer.out.in_flight;
   for (auto send = sends.rbegin(); send != sends.rend(); ++send) {
     if (end_of(*send) <= peer.stream.acknowledged) break;
-    if (send->eager && !is_record(*send)) expose(peer, *send);
+    if (send->eager && !is_record(*send) && !send->awaits_buffer) expose(peer, *send);
   }
 }
 
@@ -383,6 +384,8 @@ void Outbox::handle_confirm(Peer& peer, const wire::Frame& frame) {
     patience_.note_confirm(in_flight_ == 1);
     count_success(peer.counters(), *send, context_.wall_time());
     decide(*send, nullptr);
+  } else if (static_cast<BadBuffer>(frame.extra) == BadBuffer::refused) {
+    decide(*send, other_end_refused(frame.code));
   } else if (frame.code == ErrorCode::too_large ||
              (frame.code == ErrorCode::invalid_argument &&
               static_cast<BadBuffer>(frame.extra) == BadBuffer::none)) {
@@ -482,6 +485,23 @@ void Outbox::decide(Operation& send, CauseRef failure) {
   end_flight(send);
   if (failure) failures_.set_failure(send, std::move(failure));
   end_cancel(send);
+  withdraw_buffer(send);
+}
+
+void Outbox::give_back_buffers(Peer& peer) {
+  for (Operation& send : peer.out.sends) {
+    const bool is_borrowed = send.size > 0 && (!send.storage || send.in_copy);
+    if (!is_borrowed || send.stage == Stage::decided || send.awaits_buffer) continue;
+    if (peer.out.push.send == &send) pusher_.end(peer);
+    withdraw_buffer(send);
+    send.awaits_buffer = true;
+    ++peer.out.without_buffer;
+    schedule(*send.queue);
+  }
+}
+
+void Outbox::withdraw_buffer(Operation& send) {
+  if (send.awaits_buffer) return;
   if (send.in_copy) context_.host.withdraw_copy(send);
   if (send.bundle != nullptr) bundler_.note_decided(send);
   if (send.with_movers) {

@@ -31,6 +31,9 @@ class Outbox {
   void fail(Operation& send, const CauseRef& cause, bool certain);
   /// The buffer that it awaited is there.
   void handle_buffer(Operation& send);
+  /// From now on, no pending send to the peer reads the program's memory. One that has yet to be
+  /// read waits for the end of its session, and one that has left can still succeed.
+  void give_back_buffers(Peer& peer);
   void handle_released(Operation& send);
   /// A replacement writes no send until it has heard of the revocations that came before it.
   void take_turn();
@@ -78,6 +81,7 @@ class Outbox {
   void cancel_from(Operation& first);
   Operation* cancel_next(Operation& send);
   void end_cancel(Operation& send);
+  void withdraw_buffer(Operation& send);
   void decide(Operation& send, CauseRef failure);
   void settle(SendQueue& queue);
   void complete(Operation& send);

@@ -231,6 +231,7 @@ void StandingReceives::take_offer(Standing& standing, Operation& receive,
     ++standing.held_messages;
   }
   inbox_.deliveries().match(receive, envelope);
+  if (envelope.refusal != ErrorCode::ok) return inbox_.deliveries().fill(receive, {});
   receive.stage = Stage::offered;
   begin_job(standing);
   const auto offer = [&standing, id = receive.id, envelope] {

@@ -67,6 +67,9 @@ class Sessions final : public Connector::Client {
   void handle_departure(Peer& peer);
 
   void begin_closing();
+  /// The process is exiting. From now on nothing is received, confirmed or queued, and no send
+  /// reads the program's memory. Unless it `closes`, the peers then see a crash.
+  void begin_exit(bool closes);
   void send_leave_if_due(Peer& peer);
   [[nodiscard]] bool is_closing() const { return closing_since_ != never; }
   /// Whether this closing node must still tell the peer so.

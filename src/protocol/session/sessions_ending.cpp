@@ -228,6 +228,23 @@ void Sessions::be_replaced() {
   }
 }
 
+void Sessions::begin_exit(bool closes) {
+  for (Peer& peer : context_.peers) {
+    links_.recall(peer);
+    messaging_.outbox().give_back_buffers(peer);
+  }
+  // Each receive whose confirmation is due has its callback queued here, and no other succeeds.
+  messaging_.deliver();
+  context_.ledger.stop_reporting();
+  const bool had_ended = end_cause_ != nullptr;
+  if (!had_ended)
+    end_cause_ = make_cause(ErrorCode::closed, "the process exited while it was pending");
+  if (closes) return begin_closing();
+  if (had_ended) return;
+  links_.mark_all_dirty();
+  messaging_.fail_local_operations(end_cause_);
+}
+
 void Sessions::begin_closing() {
   if (is_closing()) return;
   messaging_.settle_receives();

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # promises#1, A12: every failure of a send is reported, and a Pending may be dropped. Rank 0 drops that
 # of a send, which fails. CONTROL=1: it is a plain send with no callback.
-# Known issue: the send was never received; the drain gave ok, close ok, and the job
 source "$(dirname "$0")/lib.sh"
 build exits
 job 40 2 ./exits pending

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # M2: a send succeeds only after its receive's callback is queued.
 # Rank 1 is inside exit(0) with receives posted. CONTROL=1: it closes its node first.
-# Known issue: of .*sends succeeded, and the receiver queued .*completions
 source "$(dirname "$0")/lib.sh"
 build exits
 job 60 2 ./exits confirms

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # M15, promises#1: a failed send reaches its callback, a drain or close, or the process fails.
 # The failure is still in the ready queue at exit(0). CONTROL=1: the send is still pending then.
-# Known issue: a send was never delivered and nobody was told.*callback: status
 source "$(dirname "$0")/lib.sh"
 build exits
 seen="" silent=0

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # interface#sends-without-a-callback: exit(0) "closes the node". F3: a receive from any rank outlasts
 # a source that has closed. Rank 1 sends its result and calls exit(0). CONTROL=1: it calls close first.
-# Known issue: after rank .*exited with .*the receive for rank .*s result ended:
 source "$(dirname "$0")/lib.sh"
 build exits
 job 40 3 ./exits farewell

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # interface#sends-without-a-callback: exit(0) "closes the node". Two ranks take turns, and the one that
 # gets the last record calls exit(0). No fault is made. CONTROL=1: it calls close first.
-# Known issue: in job .*the last record was received, but drain=peer_lost drain
 source "$(dirname "$0")/lib.sh"
 build exits
 for run in $(seq 40); do

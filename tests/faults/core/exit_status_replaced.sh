@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # M15: "exit with another status keeps that status". Rank 0 has a static node and a pending record, and
 # calls exit(3). CONTROL=1: the node is in a static std::optional that was made before the join.
-# Known issue: exit.*ended the job with
 source "$(dirname "$0")/lib.sh"
 build exits
 job 40 2 ./exits status

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # M19, U2, U3: only a post beyond 2^20 pending operations gets no_room. Rank 1 keeps 1.1 million
 # messages, within its subscription's limits, and posts its only receive. CONTROL=1: 1.0 million.
-# Known issue: with .*messages held and nothing pending, a receive ended with
 source "$(dirname "$0")/lib.sh"
 build limits
 job 100 2 ./limits held

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # M3: a failed send's completion has its peer and tag. A send to rank 1 on tag 77 is refused at the limit
 # of 2^20 operations. CONTROL=1: it fails for a null buffer instead.
-# Known issue: the send to rank .*on tag .*ended with code=no_room peer=.*tag=.*text:
 source "$(dirname "$0")/lib.sh"
 build limits
 job 80 2 ./limits refusal

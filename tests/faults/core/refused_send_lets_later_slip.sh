@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # B2, M4: messages on one tag complete in send order. Rank 0 passes the limit of 2^20 operations for
 # a moment, and posts more sends before it has heard of a refusal. CONTROL=1: it stays below the limit.
-# Known issue: receive .*got record .*; .*sends were refused, and the
 source "$(dirname "$0")/lib.sh"
 build limits
 job 100 2 ./limits slip

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # B2, M4, T7. The second of four sends, and then of four receives, on one tag has a null buffer. No
 # receive may succeed with another's message. CONTROL=1: that buffer is unreadable, but not null.
-# Known issue: with a null send, receive .*got message .*receive .*got message .*;
 source "$(dirname "$0")/lib.sh"
 build program
 bad=null; control && bad=unreadable

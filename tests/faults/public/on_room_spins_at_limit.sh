@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # U4, M19; promises#what-to-do-on-each-error ("post again from on_room"). With 2^20 receives pending,
 # that retry must wait for room. CONTROL=1: 100 fewer are pending.
-# Known issue: on_room ran .*times in .*s, with no room; later, the copy was
 source "$(dirname "$0")/lib.sh"
 build program
 pending=$((1 << 20)); control && pending=$((pending - 100))

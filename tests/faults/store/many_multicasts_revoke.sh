@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Rank 0 posts 50,000 multicasts of 4 KiB to 21 ranks before those post their receives. The control posts 40,000.
-# Known issue: of .*pending multicasts to .*ranks, .*had succeeded and
 source "$(dirname "$0")/lib.sh"
 build_test groups
 run -n 22 -- ./test many_multicasts $((CONTROL ? 40000 : 50000))
