@@ -96,12 +96,15 @@ class Network::TcpSocket final : public protocol::Socket {
   }
 
   [[nodiscard]] bool was_break_unprovoked() const override {
-    if (has_read_end_) return true;
+    // Once a write has been told of a reset, a read sees what looks like an orderly end.
+    if (has_read_end_ && !was_reset_) return true;
     int unacknowledged = 0;
     ioctl(descriptor_.get(), SIOCOUTQ, &unacknowledged);
-    // What comes in is acknowledged, after 40 ms or a round trip at most.
+    // What comes in is acknowledged, after 40 ms or a round trip at most. This thread may see the
+    // break much later, so only a later packet shows that the connection outlived that.
     const tcp_info info = statistics();
-    return unacknowledged == 0 && info.tcpi_last_data_recv > 100 + 3 * info.tcpi_rtt / 1000;
+    return unacknowledged == 0 &&
+           info.tcpi_last_data_recv > info.tcpi_last_ack_recv + 100 + 3 * info.tcpi_rtt / 1000;
   }
 
   void wake_at(std::size_t bytes) override { set(SOL_SOCKET, SO_RCVLOWAT, bytes); }
@@ -206,8 +209,9 @@ class Network::TcpSocket final : public protocol::Socket {
     return message;
   }
 
-  static Moved moved(ssize_t result) {
+  Moved moved(ssize_t result) {
     if (result >= 0) return {.bytes = static_cast<std::size_t>(result)};
+    if (errno == ECONNRESET) was_reset_ = true;
     return {.error = errno == EAGAIN || errno == EINTR ? 0 : errno};
   }
 
@@ -215,6 +219,7 @@ class Network::TcpSocket final : public protocol::Socket {
   os::Descriptor descriptor_;
   LinkMeter::Entry metered_;
   bool has_read_end_ = false;
+  std::atomic<bool> was_reset_ = false;  ///< A posting thread may write while another reads.
   Poller* poller_ = nullptr;
   std::size_t segment_bytes_ = 0;
   bool resets_ = false;
