@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
 #include <fstream>
 #include <map>
 #include <utility>
@@ -60,6 +61,26 @@ bool is_child_of_an_mpi_rank() {
          parent.variables.contains("MPI_LOCALRANKID");
 }
 
+bool holds_a_rank_mark() {
+  namespace fs = std::filesystem;
+  std::error_code error;
+  for (fs::directory_iterator entry("/proc/self/fd", error), end; entry != end;
+       entry.increment(error)) {
+    // The kernel adds " (deleted)" if the file has been removed.
+    const std::string name = fs::read_symlink(*entry, error).filename();
+    if (name.substr(0, name.find(" (")) == rank_mark) return true;
+  }
+  return false;
+}
+
+[[noreturn]] void refuse_as_cleared(std::string_view sign) {
+  refuse(
+      "this process runs under a launcher or one of its ranks ({}), but has no rank or size: a "
+      "wrapper has cleared its environment. Have the wrapper pass the variables on, or set "
+      "LANDFALL_SIZE=1 to run this program by itself",
+      sign);
+}
+
 }  // namespace
 
 bool is_child_of_a_rank() {
@@ -77,15 +98,11 @@ void refuse_cleared_environment() {
          {"LANDFALL_SIZE", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS"}) {
       if (size.empty()) size = trim(process.variables[name]);
     }
-    if (process.is_launcher() || (!size.empty() && size != "1")) {
-      refuse(
-          "this process runs under a launcher or one of its ranks ({}, process {}), but has no "
-          "rank or size: a wrapper has cleared its environment. Have the wrapper pass the "
-          "variables on, or set LANDFALL_SIZE=1 to run this program by itself",
-          quote(process.name), process.id);
-    }
+    if (process.is_launcher() || (!size.empty() && size != "1"))
+      refuse_as_cleared(fmt::format("{}, process {}", quote(process.name), process.id));
     if (!size.empty()) return;
   }
+  if (holds_a_rank_mark()) refuse_as_cleared("it has inherited a rank's open file");
 }
 
 }  // namespace landfall::bootstrap

@@ -7,6 +7,10 @@ namespace landfall::bootstrap {
 /// this one. False for ranks that are started by hand.
 bool is_child_of_a_rank();
 
+/// A launcher leaves a file of this name open in each rank. A container that hides the launcher's
+/// process and variables still passes that on.
+inline constexpr const char* rank_mark = "landfall-rank";
+
 /// For a process whose environment gives no size. Throws if it descends from a launcher, since a
 /// wrapper has then cleared the environment, and each rank would run as a job of its own.
 void refuse_cleared_environment();

@@ -43,7 +43,10 @@ class Job {
   /// earlier state, so it does nothing for a process that has been superseded.
   void apply(Entry::Kind kind, const wire::Member& member);
 
-  void begin_view(std::uint64_t number) { view_ = {number, places(), endings_, checkpoint_}; }
+  void begin_view(std::uint64_t number) {
+    view_ = {number, places(), endings_, checkpoint_};
+    if (!is_done()) workers_ = view_.places;
+  }
   void commit(std::uint64_t number, const std::string& note) {
     checkpoint_ = {view_.number, number, note};
   }
@@ -78,6 +81,8 @@ class Job {
   /// The count at that rank's last change.
   [[nodiscard]] std::uint64_t changed_at(Rank rank) const { return changed_at_[rank]; }
 
+  /// The places of the last view that began before any final commit. Empty if there is none.
+  [[nodiscard]] const Roster& workers() const { return workers_; }
   /// The newest.
   [[nodiscard]] const ViewStart& view() const { return view_; }
   /// Whether none of its members has been retired or replaced.
@@ -92,6 +97,7 @@ class Job {
   std::uint64_t stage_;
   Roster founders_;
   Roster roster_;
+  Roster workers_;
   std::vector<bool> has_finished_;
   std::vector<std::uint64_t> changed_at_;
   std::set<std::uint64_t> replacements_;

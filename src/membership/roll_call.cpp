@@ -136,7 +136,7 @@ void RollCall::take_answer(Rank rank, const wire::Letter& answer) {
     return;
   }
   holders_[rank].is_running = greeting.verdict == Verdict::accepted;
-  if (holders_[rank].is_running || greeting.is_retry != 0) has_found_job_ = true;
+  holders_[rank].has_joined |= holders_[rank].is_running;
   revoked_channels_ = std::max(revoked_channels_, greeting.session);
   // A rank reads the vacancies only after it has answered, so it may take a second call.
   if (knows_of(vacancies_, standings)) missing_.erase(rank);
@@ -158,7 +158,6 @@ wire::Letter RollCall::answer(const wire::Greeting& greeting) const {
                        .verdict = Verdict::joining}};
   if (greeting.purpose != wire::Purpose::fence) return answer;
   answer.greeting.session = revoked_channels_;
-  answer.greeting.is_retry = has_found_job_ ? 1 : 0;
   std::vector<Standing> standings;
   standings.reserve(vacancies_.size());
   for (const wire::Member& vacancy : vacancies_) standings.push_back({vacancy});
@@ -166,8 +165,15 @@ wire::Letter RollCall::answer(const wire::Greeting& greeting) const {
   return answer;
 }
 
+bool RollCall::has_found_job() const {
+  for (Rank rank = 0; rank < job_.size(); ++rank) {
+    if (holders_[rank].has_joined && !holders_[rank].has_closed && job_.is_held(rank)) return true;
+  }
+  return false;
+}
+
 bool RollCall::seems_to_have_ended() const {
-  return !has_found_job_ &&
+  return !has_found_job() &&
          std::ranges::all_of(missing_, [this](Rank rank) { return holders_[rank].is_absent; });
 }
 

@@ -41,9 +41,9 @@ class RollCall {
   /// The ranks that have yet to acknowledge.
   [[nodiscard]] const std::set<Rank>& missing() const { return missing_; }
   [[nodiscard]] std::string explain(Rank rank) const;
-  /// Whether a running rank has acknowledged, or another replacement that one had. Without that,
-  /// nothing of the job may be left to join.
-  [[nodiscard]] bool has_found_job() const { return has_found_job_; }
+  /// Whether a process that has been through `join` has answered, and still holds its rank.
+  /// Without that, nothing of the job may be left to join.
+  [[nodiscard]] bool has_found_job() const;
   /// Whether the job has not been found, and no missing process is at its address any more.
   [[nodiscard]] bool seems_to_have_ended() const;
   /// Whether a rank knows of another process, or of a vacancy, in this one's generation or a later.
@@ -59,6 +59,7 @@ class RollCall {
     std::uint64_t life = 0;
     bool has_closed = false;
     bool is_running = false;
+    bool has_joined = false;    ///< Unlike `is_running`, this outlasts a call that fails.
     bool is_absent = false;     ///< Its last call was refused, or taken by another process.
     bool is_scheduled = false;  ///< A call to it is in `due_`, or under way.
     Clock::duration pause{};    ///< Before the next call.
@@ -81,7 +82,6 @@ class RollCall {
   Clock::time_point next_question_{};
   Rank informant_;
   Rank last_relay_ = 0;
-  bool has_found_job_ = false;
   bool is_outdated_ = false;
   std::uint64_t revoked_channels_ = 0;
 };

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "bootstrap/background.hpp"
+#include "bootstrap/notes.hpp"
 #include "landfall/node.hpp"
 #include "membership/abort.hpp"
 #include "node/core.hpp"
@@ -89,7 +90,9 @@ void detail::exit_now(int status) {
 }
 
 void detail::exit_for_abort(int status) {
-  if (!is_aborting.exchange(true)) exit_now(status);
+  if (is_aborting.exchange(true)) return;
+  bootstrap::leave_note(bootstrap::Note::aborted);
+  exit_now(status);
 }
 
 void Node::abort(int code, std::string_view cause) const {
@@ -103,6 +106,7 @@ void Node::abort(int code, std::string_view cause) const {
                  ruling.is_a_rank ? "aborting the job" : "this process, no longer a rank, exits",
                  static_cast<int>(cause.size()), cause.data());
   }
+  if (ruling.is_a_rank) bootstrap::leave_note(bootstrap::Note::aborted);
   // If all ranks abort at once, all would otherwise call all.
   if (ruling.is_first && ruling.is_a_rank) tell_the_ranks(*core_, others.roster, ruling.status);
   detail::exit_now(ruling.status);

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "bootstrap/check_options.hpp"
+#include "bootstrap/notes.hpp"
 #include "landfall/report.hpp"
 #include "membership/join.hpp"
 #include "membership/storage.hpp"
@@ -164,6 +165,7 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
   os::grow_descriptor_table(sockets_per_peer * (options.size + 2));
   const os::Descriptor metrics_listener = listen_for_scrapes(options);
   bootstrap::Membership membership = membership::join(options);
+  bootstrap::begin_notes(membership.roster[membership.rank].life, /*is_alone=*/options.size == 1);
   try {
     const std::optional<wire::Endpoint> keeper = membership.keeper;
     auto core = std::make_shared<Core>(options, std::move(membership), queue);

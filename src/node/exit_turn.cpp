@@ -11,6 +11,8 @@
 #include <thread>
 #include <utility>
 
+#include "bootstrap/notes.hpp"
+#include "landfall/view.hpp"
 #include "node/unawaited.hpp"
 
 namespace landfall::detail {
@@ -74,6 +76,8 @@ void with_one_exit(absl::FunctionRef<void()> report) {
 }
 
 void call_back_with_one_exit(protocol::Operation& operation) {
+  if (operation.failure && calls_for_next_view(operation.failure->code))
+    bootstrap::leave_note(bootstrap::Note::lost_a_peer);
   if (!operation.failure || !operation.callback) return protocol::Operation::call_back(operation);
   // With no callback, a receive's failure would not end the process either.
   const bool is_receive = operation.kind == protocol::Operation::Kind::receive;

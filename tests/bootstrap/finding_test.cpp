@@ -74,7 +74,7 @@ TEST(Finding, ASurvivorThatHasMoved) {
 /// Rank 2 is dead and the log does not say so, which holds up a replacement that rank 0 has heard.
 class WaitingReplacement : public testing::Test {
  protected:
-  void replace_rank_1() {
+  void replace_rank_1(const char* cause = "given to a newer process") {
     job_.start_unjoined([&](const Options& options, ReadyQueue& queue) {
       try {
         const Node node = Node::join(options, queue);
@@ -85,7 +85,7 @@ class WaitingReplacement : public testing::Test {
         job_.mark("joined");
         job_.await("over");
       } catch (const Exception& error) {
-        EXPECT_THAT(error.what(), Says("given to a newer process"));
+        EXPECT_THAT(error.what(), Says(cause));
         job_.mark("gave way");
       }
     });
@@ -100,13 +100,13 @@ class WaitingReplacement : public testing::Test {
   Scenario job_{{.ranks = 3}};
 };
 
-TEST_F(WaitingReplacement, IsFoundByTheNextOneWhenNoOtherRankIsLeft) {
-  replace_rank_1();
+TEST_F(WaitingReplacement, GivesUpWithTheNextOnesWhenNoOtherRankIsLeft) {
+  replace_rank_1("its job has ended");
   job_.kill(0);
   job_.restart(0);
   job_.restart(2);
-  job_.await("rank 0 generation 1");
-  job_.await("joined", 6);
+  job_.await("gave way", 3);
+  EXPECT_EQ(job_.count("joined"), 3);
   job_.mark("over");
 }
 

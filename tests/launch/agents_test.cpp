@@ -63,6 +63,15 @@ TEST_F(HostAgents, StartEachOtherInATreeAndComeFromHereIfAParentCannotReachThem)
                                              "[6] g", "[7] g"));
 }
 
+TEST_F(HostAgents, FormNoTreeInAJobThatIsToOutliveAHost) {
+  std::ofstream(file("hosts")) << "a\nb\nc\nd\n";
+  for (const char* recovery : {"--restart", "--min-ranks=2", "--spare-hosts=1"}) {
+    std::filesystem::remove(file("calls"));
+    EXPECT_EQ(run(on_hosts({"--fan-out=2", recovery, "-n", "3", "--", "true"})), 0) << errors();
+    EXPECT_THAT(calls(), UnorderedElementsAre("here>a", "here>b", "here>c"));
+  }
+}
+
 TEST_F(HostAgents, AreNotNeededOnAHost) {
   std::ofstream(file("hosts")) << "a slots=2\nb slots=2\nc slots=2\n";
   set_rule(R"([ $1 = a ] && case $line in *' agent '*) line=no-such-command;; esac)");

@@ -43,6 +43,54 @@ TEST_F(RunOnHosts, RanksShareASecretThatNoCommandLineShows) {
               Not(testing::AnyOf(HasSubstr(secret), HasSubstr(encoded))));
 }
 
+/// The hosts file is longer than a line that a terminal takes.
+TEST_F(RunOnHosts, ATerminalOnTheWayShowsNoSecretAndCutsNoFile) {
+  std::ofstream(file("hosts"), std::ios::app) << "# " << std::string(5000, 'x') << '\n';
+  std::ofstream(file("remote"))
+      << R"(exec python3 -c 'import pty, sys; pty.spawn(["sh", "-c", sys.argv[1]])' "$2")";
+  const char* rank = R"(cmp "$LANDFALL_HOSTS" "$WORK/hosts" && echo whole)";
+  EXPECT_EQ(run(on_hosts({"-n", "1", "--", "sh", "-c", rank})), 0) << errors();
+  EXPECT_THAT(output(), ElementsAre("[0] whole\r"));
+}
+
+TEST_F(RunOnHosts, ASpareHostIsKeptFreeWithAllItsLines) {
+  std::ofstream(file("hosts")) << "a\nb\nc\na\nb\nc\n";
+  EXPECT_EQ(run(on_hosts({"--spare-hosts=1", "--", "sh", "-c", "echo $HOST"})), 0) << errors();
+  EXPECT_THAT(output(), UnorderedElementsAre("[0] a", "[1] b", "[2] a", "[3] b"));
+}
+
+TEST_F(RunOnHosts, RanksFindEachOtherAlthoughASpareHostsLinesLayBetweenThem) {
+  std::ofstream(file("hosts")) << "127.0.0.2\n127.0.0.4\n127.0.0.3\n127.0.0.4\n";
+  std::ofstream(file("graph.csv")) << "task,rank,work_us,bytes,inputs\n0,0,0,64,\n1,1,0,0,0\n";
+  EXPECT_EQ(
+      run(on_hosts({"--spare-hosts=1", "--", "sh", "-c", R"(LANDFALL_INTERFACE=$HOST exec "$@")",
+                    "sh", LANDFALL_COMMAND, "replay", file("graph.csv")}),
+          isolate),
+      0)
+      << errors();
+}
+
+TEST_F(RunOnHosts, ACrashOnASpareHostLeavesItsOtherSlots) {
+  std::ofstream(file("hosts")) << "127.0.0.2\n127.0.0.3\n127.0.0.4 slots=2\n";
+  std::ofstream(file("graph.csv")) << "task,rank,work_us,bytes,inputs\n0,0,0,64,\n1,1,0,0,0\n";
+  const char* script = R"([ "$LANDFALL_RESTARTED" ] || LANDFALL_STAGE=a "$@" >/dev/null || exit
+      [ $LANDFALL_RANK = 0 ] || { echo $HOST; ! mkdir "$WORK/$HOST"; })";
+  EXPECT_EQ(run(on_hosts({"--spare-hosts=1", "--", "sh", "-c", script, "sh", LANDFALL_COMMAND,
+                          "replay", file("graph.csv"), "--checkpoint-every=0"}),
+                isolate),
+            0)
+      << errors();
+  EXPECT_THAT(output(), ElementsAre("[1] 127.0.0.3", "[1] 127.0.0.4", "[1] 127.0.0.4"));
+}
+
+TEST_F(RunOnHosts, DeclinesCtrlZ) {
+  start(on_hosts({"-n", "1", "--", "sh", "-c",
+                  R"(echo up; until grep -q Ctrl-Z "$WORK/err"; do sleep 0.05; done)"}));
+  ASSERT_TRUE(await_lines(1));
+  launcher->signal(SIGTSTP);
+  EXPECT_EQ(finish(), 0);
+}
+
 TEST_F(RunOnHosts, UsesTheCallersSecretFile) {
   std::ofstream(file("mine")) << "a secret of my own choosing\n";
   std::filesystem::permissions(file("mine"), std::filesystem::perms::owner_read);

@@ -135,6 +135,11 @@ TEST_F(RunCommand, FailsIfOutputIsLost) {
   }
 }
 
+TEST_F(RunCommand, FailsIfErrorsOrItsHelpAreLost) {
+  EXPECT_EQ(run(ranks_of(1, "echo warning >&2"), "exec 2>/dev/full"), 1);
+  EXPECT_EQ(run({"--help"}, "exec >/dev/full"), 1);
+}
+
 TEST_F(RunCommand, PassesOnSignals) {
   start(ranks_of(2, R"(trap 'echo usr1' USR1; trap 'echo int; exit 9' INT
                        echo up; while :; do sleep 0.05; done)"));

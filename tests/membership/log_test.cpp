@@ -210,6 +210,16 @@ TEST_F(RollCallTest, ExcusesThoseThatHaveClosedOrThatTheLogHasEnded) {
   EXPECT_FALSE(roll.has_found_job());
 }
 
+TEST_F(RollCallTest, FindsNoJobOnceEveryRankThatAnsweredAsRunningHasEnded) {
+  answer(process(1), Verdict::accepted);
+  answer(process(2), Verdict::accepted);
+  enter(Kind::replace, process(1, 1));
+  answer(process(1, 1), Verdict::joining);
+  EXPECT_TRUE(roll.has_found_job());
+  answer(process(2), Verdict::left);
+  EXPECT_FALSE(roll.has_found_job());
+}
+
 TEST_F(RollCallTest, AsksAllAgainWhenAnotherProcessHasEndedButNotWhenItsPlaceIsFilled) {
   answer(process(1), Verdict::accepted);
   enter(Kind::retire, process(3));

@@ -161,19 +161,27 @@ TEST(GraphFile, NothingThatLooksLikeATaskIsSkippedWithoutAWarning) {
   }
 }
 
-TEST(GraphFile, ACommaThatMayGroupThousandsBringsAWarning) {
-  const auto warnings_of = [](const std::string& rows) {
-    std::string warnings;
-    parse_graph("task,rank,work_us,bytes,inputs\n" + rows, [&](auto& text) { warnings += text; });
-    return warnings;
+TEST(GraphFile, ACommaThatMayGroupThousandsIsRefused) {
+  const auto is_refused_at = [](int line) {
+    return ThrowsMessage<std::invalid_argument>(HasSubstr(fmt::format("line {}: a comma", line)));
   };
-  for (const char* row : {"1,0,5,64,000,", "1,0,5,64,000", "1,0,5,1,500,", "1,0,2,500,0,"}) {
-    EXPECT_THAT(warnings_of(std::string("0,0,1,1,\n500,0,1,1,\n") + row),
-                HasSubstr("line 4: every comma here"));
+  for (const char* row :
+       {"1,0,5,64,000,", "1,0,5,64,000", "1,0,5,1,500,", "1,0,2,500,0,", "1,0,5,64,500.0,"}) {
+    for (const std::string first : {"0,0,1,1,\n", "0,0,1,1,,\n"})
+      EXPECT_THAT([&] { graph_of(first + "500,0,1,1,\n" + row); }, is_refused_at(4)) << row;
   }
-  EXPECT_EQ(warnings_of("500,0,1,1,\n1,0,5,64,500\n2,0,5,64,1,\n"), "");
-  EXPECT_EQ(warnings_of("500,0,1,1,,\n1,0,5,64,500,\n"), "");
-  EXPECT_EQ(warnings_of("000,0,1,1,\n001,0,5,64,000\n"), "");
+  for (const std::string second : {"1,0,0,500,4096,", "1,0,0,500,4,096,"}) {
+    EXPECT_THAT(
+        [&] { parse_graph("task,rank,inputs,work_us,bytes,note\n0,0,,500,64,500,\n" + second); },
+        is_refused_at(2));
+  }
+}
+
+TEST(GraphFile, ACommaThatCannotGroupThousandsPartsTwoFields) {
+  const Graph meant = graph_of("500,0,1,1,\n1,0,5,64,500\n");
+  EXPECT_EQ(meant.task(1).bytes, 64);
+  EXPECT_EQ(graph_of("500,0,1,1,,\n1,0,5,64,500,\n"), meant);
+  EXPECT_EQ(graph_of("0,0,1,1,\n1,0,5,64,0,\n"), graph_of("000,0,1,1,\n001,0,5,64,000\n"));
 }
 
 TEST(GraphFile, ATaskThatOnlyResemblesATotalIsRead) {

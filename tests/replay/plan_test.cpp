@@ -114,6 +114,22 @@ TEST(Dataflow, AProducerWaitsForItsSlowConsumer) {
   EXPECT_THAT(actions.releases, ElementsAre(0));
 }
 
+TEST(Dataflow, SendsBeyondTheWindowWaitInTheOrderOfNeed) {
+  std::string rows;
+  for (int task = 0; task < 10; ++task) rows += fmt::format("{},0,0,8,\n", task);
+  for (int task = 0; task < 10; ++task) rows += fmt::format("{},1,0,0,{}\n", 10 + task, task);
+  const Graph graph = graph_of(rows);
+  const Part part = Plan(graph, {.ranks = 2}).part(0);
+  Dataflow dataflow(part, {.sends = 3});
+  Actions actions;
+  for (dataflow.start(actions); actions.ready_tasks > 0; --actions.ready_tasks)
+    dataflow.handle_task_done(dataflow.take_ready(), actions);
+  EXPECT_EQ(actions.sends.size(), 3);
+  dataflow.handle_sent(actions.sends.back(), actions);
+  ASSERT_EQ(actions.sends.size(), 4);
+  EXPECT_EQ(actions.sends.back().block, 3);
+}
+
 TEST(Dataflow, ReceivesArePostedWithinTheWindowAndTasksRunByPriority) {
   const Graph graph =
       graph_of("0,1,0,8,\n1,1,0,8,\n2,1,0,8,\n3,0,10,0,0\n4,0,20,0,1\n5,0,30,0,2\n");

@@ -54,7 +54,25 @@ TEST(Replay, DigestIgnoresRanksWorkersAndWindow) {
     const std::uint64_t digest = run(graph, 1, 1).digest;
     EXPECT_EQ(run(graph, 5, 2).digest, digest);
     EXPECT_EQ(run(graph, 3, 2, {.memory_bytes = 1, .receives = 1, .bulk_sends = 1}).digest, digest);
+    EXPECT_EQ(run(graph, 3, 2, {.receives = 1, .sends = 1}).digest, digest);
   }
+}
+
+TEST(Replay, HostsOfDifferentSizesRelayTheSameBlocksOrRefuseToStart) {
+  const Graph graph =
+      graph_of("0,0,1,2000000,\n1,1,100000,0,0\n2,2,1,0,0\n3,1,100000,0,\n4,1,100000,0,\n");
+  const auto run_with = [&](Plan::Planners planners) {
+    return on_ranks(3, 1,
+                    [&](Messenger& messenger, Scheduler& scheduler) {
+                      const Plan plan(graph, {3, messenger.rank() == 2 ? 1U : 8U, 2.4e8}, planners);
+                      return run_part(plan.part(messenger.rank()), messenger, scheduler, {}).digest;
+                    })
+        .front()
+        .get();
+  };
+  EXPECT_EQ(run_with(Plan::Planners::each_host), run(graph, 1, 1).digest);
+  EXPECT_THAT([&] { run_with(Plan::Planners::one); },
+              ThrowsMessage<Exception>(HasSubstr("the same --cores")));
 }
 
 TEST(Replay, PopularTilesAreRelayedAndGiveTheSameDigest) {

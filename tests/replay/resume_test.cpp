@@ -166,6 +166,25 @@ TEST_F(Resuming, ANewJobOnFewerRanksGoesOnFromTheFolder) {
   EXPECT_TRUE(fs::is_empty(path("saved")));
 }
 
+TEST_F(Resuming, KeepsItsCheckpointUntilTheReportIsWrittenAndUsesItWithoutTakingMore) {
+  generate({"seismic", "--ranks=2", "--tasks=900", "--block-scale=0.02"}, "");
+  const auto replay = [&](const launch::Command& launcher, const char* report, const char* every) {
+    return launch::run_command(launch::wrapped(
+        launcher,
+        {"sh", "-c", R"(exec "$@" >"$0")", report, LANDFALL_COMMAND, "replay", path("graph.csv"),
+         "--json", "--checkpoint-dir", path("saved"), "--checkpoint-every", every}));
+  };
+  for (const auto& launcher : {launch::Command{}, {LANDFALL_COMMAND, "run", "-n", "2", "--"}}) {
+    EXPECT_THAT([&] { replay(launcher, "/dev/full", "0.000001"); },
+                testing::ThrowsMessage<std::runtime_error>(HasSubstr("cannot print the report")));
+    replay(launcher, path("report").c_str(), "0");
+    const json report = json::parse(std::ifstream(path("report")));
+    EXPECT_EQ(report["digest"], digest_);
+    EXPECT_GT(report["resumed_tasks"], 0);
+    EXPECT_EQ(report["checkpoints"], 0);
+  }
+}
+
 TEST_F(Resuming, OneSpareProcessTakesOverAndTheOtherLeavesQuietly) {
   generate_seismic();
   environment_ = {{"LANDFALL_SPARES", "2"}};

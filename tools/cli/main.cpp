@@ -52,6 +52,7 @@ int dispatch(int argc, char** argv) {
   add_keeper_command(app);
   add_retire_command(app);
   add_abort_command(app);
+  add_judge_command(app);
   add_generate_command(app);
   add_prepare_command(app);
   add_replay_command(app);
@@ -69,10 +70,14 @@ int dispatch(int argc, char** argv) {
     std::cerr << app.help();
     return usage_error;
   }
-  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
-    throw std::runtime_error("not all of the output could be written");
-  }
   return EXIT_SUCCESS;
+}
+
+void require_all_written() {
+  for (std::FILE* const stream : {stdout, stderr}) {
+    if (std::fflush(stream) != 0 || std::ferror(stream) != 0)
+      throw std::runtime_error("not all of the output could be written");
+  }
 }
 
 }  // namespace
@@ -81,7 +86,9 @@ int dispatch(int argc, char** argv) {
 int main(int argc, char** argv) {
   landfall::cli::occupy_closed_streams();
   try {
-    return landfall::cli::dispatch(argc, argv);
+    const int code = landfall::cli::dispatch(argc, argv);
+    if (code == EXIT_SUCCESS) landfall::cli::require_all_written();
+    return code;
   } catch (const std::exception& error) {
     std::cerr << "landfall: " << error.what() << '\n';
     return EXIT_FAILURE;

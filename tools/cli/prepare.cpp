@@ -82,7 +82,8 @@ Preparation::Preparation(const GraphArguments& arguments, std::optional<Rank> ra
       plan_(graph_,
             {.ranks = ranks_for(arguments, graph_),
              .cores = arguments.cores_among(ranks_on_host_),
-             .link_bits_per_second = static_cast<double>(arguments.link_bits_per_second())}),
+             .link_bits_per_second = static_cast<double>(arguments.link_bits_per_second())},
+            arguments.planners),
       totals_(arguments.on_star ? plan_.totals_with_burst(launch::Star::burst_bytes)
                                 : plan_.totals()) {}
 
@@ -128,6 +129,7 @@ void add_prepare_command(CLI::App& app) {
 
   command.callback([arguments] {
     const Clock::time_point began = Clock::now();
+    if (arguments->only) arguments->planners = replay::Plan::Planners::each_host;
     Preparation preparation(*arguments, 1);
     // The report is rank 0's, so no other part needs the simulated time.
     if (arguments->only.value_or(0) == 0) preparation.simulate();

@@ -26,6 +26,7 @@ struct GraphArguments {
   bool starts_ranks = false;
   /// The links are those of a `launch::Star`, whose bursts the bound must allow for.
   bool on_star = false;
+  replay::Plan::Planners planners = replay::Plan::Planners::one;
 
   void add_to(CLI::App& command);
 

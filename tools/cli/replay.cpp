@@ -16,6 +16,7 @@
 #include "cli/commands.hpp"
 #include "cli/prepare.hpp"
 #include "cli/replay_progress.hpp"
+#include "cli/replay_report.hpp"
 #include "landfall/hosts.hpp"
 #include "launch/local_job.hpp"
 #include "launch/path_options.hpp"
@@ -55,8 +56,8 @@ struct ReplayArguments : GraphArguments {
   fs::path outbox;
 
   [[nodiscard]] bool is_prepared() const { return fs::is_directory(path); }
-  [[nodiscard]] bool takes_checkpoints(bool job_recovers) const {
-    return checkpoint_seconds ? *checkpoint_seconds > 0 : job_recovers || !checkpoint_dir.empty();
+  [[nodiscard]] bool uses_checkpoints(bool job_recovers) const {
+    return !checkpoint_dir.empty() || (checkpoint_seconds ? *checkpoint_seconds > 0 : job_recovers);
   }
 };
 
@@ -155,17 +156,11 @@ std::string note(const ReplayArguments& arguments, const replay::Report& report)
                      arguments.worker_class == "normal" ? "" : "; try --worker-class normal");
 }
 
-void print_report(const ReplayArguments& arguments, const replay::Report& report) {
+void publish(const ReplayArguments& arguments, const replay::Report& report) {
   const std::string text =
       arguments.json ? to_json(report).dump() + '\n' : summary(report) + note(arguments, report);
-  if (arguments.outbox.empty()) {
-    std::cout << text << std::flush;
-  } else {
-    std::ofstream file(arguments.outbox / "report");
-    file << text;
-    file.close();
-    if (!file) throw std::runtime_error("cannot write the report in " + arguments.outbox.string());
-  }
+  if (arguments.outbox.empty()) return print_report(text);
+  hand_over_report(arguments.outbox, text);
 }
 
 /// Ends the process with `cause`, unless the thread is stopped first. Closing waits for every peer,
@@ -189,8 +184,8 @@ replay::ResumeOptions resume_options(ReplayArguments arguments, const Options& j
       .time_for_keeper = job.join_timeout,
       .load_part = [=](Rank part) { return load_part(arguments, part, ranks_on_host); },
       .on_news = [](const std::string& line) { std::cerr << "replay: " + line + '\n'; }};
-  if (arguments.checkpoint_seconds)
-    options.interval = std::chrono::duration<double>(*arguments.checkpoint_seconds);
+  if (const auto seconds = arguments.checkpoint_seconds)
+    options.interval = *seconds > 0 ? std::chrono::duration<double>(*seconds) : replay::never;
   return options;
 }
 
@@ -198,7 +193,7 @@ void run_part(ReplayArguments arguments, Options job) {
   std::jthread deadline;
   replay::ReplayOptions options;
   options.on_failure = [&](const std::string& cause) { deadline = exit_soon(cause); };
-  options.on_report = [&](const replay::Report& report) { print_report(arguments, report); };
+  options.on_report = [&](const replay::Report& report) { publish(arguments, report); };
   const Rank ranks_on_host = ranks_on_this_host(job);
   options.window = arguments.window_among(ranks_on_host);
   const Threads threads = threads_for(arguments, job, ranks_on_host);
@@ -236,7 +231,7 @@ void run_part(ReplayArguments arguments, Options job) {
   if (arguments.queue == "cooperating") {
     scheduler.cooperate([&] { return messenger.make_idle_wait(); });
   }
-  if (arguments.takes_checkpoints(job.recovers)) {
+  if (arguments.uses_checkpoints(job.recovers)) {
     run_with_checkpoints(std::move(part), messenger, scheduler, options,
                          resume_options(arguments, job, ranks_on_host));
   } else {
@@ -246,7 +241,7 @@ void run_part(ReplayArguments arguments, Options job) {
 
 void run_as_rank(ReplayArguments arguments, const Options& job) {
   // With checkpoints, a rank can run several parts.
-  const bool may_have_more_parts = arguments.takes_checkpoints(job.recovers);
+  const bool may_have_more_parts = arguments.uses_checkpoints(job.recovers);
   if (arguments.ranks == 0 && arguments.is_prepared() && may_have_more_parts)
     arguments.ranks = std::max(job.size, read_prepared(arguments, job.rank).totals.machine.ranks);
   if (arguments.ranks == 0) arguments.ranks = job.size;
@@ -258,6 +253,7 @@ void run_as_rank(ReplayArguments arguments, const Options& job) {
     throw std::invalid_argument("a rank cannot shape its job's paths: give that to `landfall run`");
   }
   if (!arguments.short_slice) launch::ignore_slice_requests();
+  arguments.planners = replay::Plan::Planners::each_host;
   arguments.on_star = job.interface == launch::Star::interface;
   run_part(std::move(arguments), job);
 }
@@ -309,18 +305,14 @@ void run_local_ranks(const ReplayArguments& arguments, const Options& settings) 
   fs::create_directory(outbox);
   if (preparation) preparation->write(outbox);
   preparation.reset();
-  int exit_code = 0;
-  {
-    const ProgressReader progress(outbox / "progress", totals.tasks);
-    exit_code = job.run(rank_command(arguments, ranks, threads, outbox),
-                        {.restarts = arguments.takes_checkpoints(false) ? local_restarts : 0});
-  }
-  // A rank that fails after the report is out has only failed to write its trace.
-  if (std::ifstream report(outbox / "report"); report || exit_code == 0) {
-    if (!(std::cout << report.rdbuf() << std::flush))
-      throw std::runtime_error("cannot print the report");
-  }
+  std::optional<ProgressReader> progress(std::in_place, outbox / "progress", totals.tasks);
+  ReportPrinter printer(outbox, [&] { progress.reset(); });
+  const int exit_code =
+      job.run(rank_command(arguments, ranks, threads, outbox),
+              {.restarts = arguments.uses_checkpoints(false) ? local_restarts : 0});
+  const bool has_printed = printer.finish();
   exit_with(exit_code);
+  if (!has_printed) throw std::runtime_error("the ranks have left no report");
 
   if (!arguments.trace.empty()) {
     std::vector<fs::path> traces;

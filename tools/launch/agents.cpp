@@ -51,7 +51,7 @@ class Agents::Handle final : public DistantProcess {
 Agents::Agents(Plan plan)
     : plan_(std::move(plan)), bell_(owned(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))) {
   for (std::size_t i = 0; i < plan_.hosts.size(); ++i) {
-    const std::size_t family = plan_.fan_out == 0 || i >= plan_.first_spare ? 0 : i / plan_.fan_out;
+    const std::size_t family = plan_.fan_out == 0 ? 0 : i / plan_.fan_out;
     hosts_[plan_.hosts[i]].parent = family == 0 ? "" : plan_.hosts[family - 1];
   }
   Pipe down = Pipe::open();

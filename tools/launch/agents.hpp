@@ -25,7 +25,6 @@ class Agents {
     Command remote_start;
     std::string agent_line;          ///< Starts an agent on a host.
     std::vector<std::string> hosts;  ///< As `remote_start` takes them.
-    std::size_t first_spare = 0;     ///< The hosts from there on are children of the root.
     std::size_t fan_out = 0;         ///< 0: every host is a child of the root.
   };
 

@@ -7,14 +7,18 @@
 #include <mutex>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace landfall::launch {
 
 /// A line in a rank's output that is meant for the launcher, since ssh has no other way back.
-/// It is a fixed text and a mark of eight digits.
+/// It is a fixed text and a mark of eight characters.
 class Cue {
  public:
+  /// A line that has this text is the echo of the launcher's own input, and may hold the secret.
+  static constexpr std::string_view unprintable = "landfall-do-not-print";
+
   /// With an empty text there is no such line.
   explicit Cue(std::string text) : text_(std::move(text)) {}
 
@@ -25,6 +29,9 @@ class Cue {
   [[nodiscard]] std::vector<std::string> marks(const std::filesystem::path& pipe);
   /// Takes it off the end of a line, which it may have interrupted. False if it is not there.
   bool strip(std::string& line) const;
+  [[nodiscard]] bool is_echo(const std::string& line) const {
+    return !text_.empty() && line.find(unprintable) != std::string::npos;
+  }
 
  private:
   /// Moves the marks from `bytes` to `marks`, and leaves only what may be the start of a cue.

@@ -2,9 +2,12 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <filesystem>
+
+#include "launch/cue.hpp"
 
 namespace landfall::launch::keeper {
 namespace {
@@ -45,8 +48,11 @@ constexpr const char* script =
     R"sh(servant=$2; shift 2; )sh"
     R"sh(export LANDFALL_SECRET_FILE="$folder/secret" LANDFALL_HOSTS="$folder/hosts"; )sh"
     R"sh(for file in "$LANDFALL_SECRET_FILE" "$LANDFALL_HOSTS"; do )sh"
-    R"sh(read -r text && (umask 077; echo "$text" | base64 -d >"$file") || )sh"
+    R"sh((umask 077; until read -r _ text _ || exit; [ "$text" = . ]; do )sh"
+    R"sh(echo "$text"; done >"$folder/text"; base64 -d "$folder/text" >"$file") || )sh"
     R"sh({ rm -r "$folder"; exit 1; }; done; )sh"
+    R"sh(export LANDFALL_NOTES="$folder/notes"; )sh"
+    R"sh([ "$LANDFALL_SIZE" = 1 ] || exec 9>"$folder/landfall-rank"; )sh"
     // An earlier process of this rank may have outlived its connection, and would hold its port.
     R"sh(end_earlier() { for end in "${folder%/*}"/*"$tag/end"; do for _ in $(seq 40); do )sh"
     R"sh([ "$end" = "$folder/end" ] && break; [ -O "${end%/*}" ] && [ -p "$end" ] || break; )sh"
@@ -61,6 +67,8 @@ constexpr const char* script =
     R"sh(code=$?; trap "" $caught; )sh"
     R"sh(kill -s CONT 0; )sh"
     R"sh(test -e "$folder/stopped" && echo "landfall: ended this rank, which was stopped" >&2; )sh"
+    R"sh(notes=0; [ -s "$folder/notes" ] && read -r notes <"$folder/notes"; )sh"
+    R"sh([ "$notes" = 0 ] || printf "landfall-end-%snotes00%.1s\n" "$LANDFALL_LAUNCH" "$notes" >&2; )sh"
     R"sh(rm -r "$folder"; kill -s TERM 0; exit $code)sh";
 
 // It is outside the keeper's session, which may be killed as a whole. It puts the text together, so
@@ -101,6 +109,15 @@ std::optional<Exit> exit_in(const std::string& mark, unsigned restarts) {
   return exit;
 }
 
+bootstrap::Notes notes_in(const std::vector<std::string>& marks, unsigned restarts) {
+  for (std::size_t next = 1; next < marks.size(); ++next) {
+    const std::string& mark = marks[next - 1];
+    if (mark.starts_with("notes") && exit_in(marks[next], restarts))
+      return bootstrap::Notes::parse(mark.substr(mark.size() - 1));
+  }
+  return {};
+}
+
 std::string farewell(const std::string& launch) { return "landfall-end-" + launch; }
 
 Command await_end(const std::string& launch, Rank rank) {
@@ -109,7 +126,18 @@ Command await_end(const std::string& launch, Rank rank) {
 }
 
 std::string input(const std::string& secret, const std::string& hosts) {
-  return fmt::format("{}\n{}\n", absl::Base64Escape(secret), absl::Base64Escape(hosts));
+  // A terminal cuts lines at 4 KiB.
+  constexpr std::ptrdiff_t line_bytes = 128;
+  std::string lines;
+  const auto add = [&](const std::string& text) {
+    lines += fmt::format("{0} {1} {0}\n", Cue::unprintable, text);
+  };
+  for (const std::string& file : {absl::Base64Escape(secret), absl::Base64Escape(hosts)}) {
+    for (const auto piece : absl::StrSplit(file, absl::ByLength(line_bytes)))
+      add(std::string(piece));
+    add(".");
+  }
+  return lines;
 }
 
 }  // namespace landfall::launch::keeper

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "bootstrap/notes.hpp"
 #include "landfall/types.hpp"
 #include "launch/command.hpp"
 
@@ -24,10 +25,13 @@ Command with_farewell(const Command& command, const std::string& launch, unsigne
 std::string farewell(const std::string& launch);
 /// What that mark tells. Nothing if it is of another process, which may have outlived its ssh.
 std::optional<Exit> exit_in(const std::string& mark, unsigned restarts);
+/// The notes of that process, which come as the mark before its farewell on standard error.
+bootstrap::Notes notes_in(const std::vector<std::string>& marks, unsigned restarts);
 
 /// Prints `has_ended` once that rank of that launch has no process on this host.
 Command await_end(const std::string& launch, Rank rank);
 
+/// A terminal on the way would echo it, so each line begins and ends with `Cue::unprintable`.
 std::string input(const std::string& secret, const std::string& hosts);
 
 }  // namespace landfall::launch::keeper

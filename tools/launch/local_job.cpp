@@ -16,6 +16,9 @@
 namespace landfall::launch {
 namespace {
 
+/// A service manager signals all of a job's processes, and the ranks may then want to save.
+constexpr const char* outlive_warnings = R"(trap '' HUP INT QUIT TERM USR1 USR2; exec "$@")";
+
 std::vector<Cores> cores_for(const JobSpec& spec) {
   if (spec.cores_per_rank == 0) return {};
   return deal_cores(os::allowed_cores(), spec.ranks, spec.cores_per_rank);
@@ -100,7 +103,8 @@ void LocalJob::start_keeper(const std::string& landfall_command, const Recovery&
   state_->log.emplace(
       job_dir(),
       ProcessSpec{.command = on_switch(
-                      {landfall_command, "keeper", job_dir(), "--ignore-crashes",
+                      {"/bin/sh", "-c", outlive_warnings, "landfall", landfall_command, "keeper",
+                       job_dir(), "--ignore-crashes",
                        fmt::format("--await-restarts={}", recovery.replacement_time().count())}),
                   .environment = {{"LANDFALL_INTERFACE", interface()}},
                   .output = "/dev/null",
@@ -128,6 +132,7 @@ int LocalJob::run(const Command& command, const Recovery& recovery) {
   return launch::supervise(state_->ranks,
                            {.start = [&](Rank rank) { start(rank, command); },
                             .recovery = recovery,
+                            .must_be_joined = must_be_joined(size(), state_->spec.environment),
                             .location = {{"LANDFALL_JOB_DIR", job_dir()}, {"LANDFALL_HOSTS", ""}},
                             .log = &*state_->log});
 }

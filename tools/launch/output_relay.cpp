@@ -89,7 +89,8 @@ class LineReader {
       unfinished_.append(text.substr(0, end));
       text.remove_prefix(end + 1);
       if (pipe_.farewell->strip(unfinished_)) continue;
-      lines.append(pipe_.label).append(unfinished_).push_back('\n');
+      if (!pipe_.farewell->is_echo(unfinished_))
+        lines.append(pipe_.label).append(unfinished_).push_back('\n');
       unfinished_.clear();
     }
     unfinished_.append(text);

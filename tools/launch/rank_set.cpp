@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "bootstrap/launched.hpp"
 #include "launch/keeper.hpp"
 
 namespace landfall::launch {
@@ -54,6 +55,13 @@ void RankSet::launch(Rank rank, const Command& command) {
     for (const LabelledPipe& pipe : slot.pipes) pipe.seams->add(pipe.path);
   }
   if (std::exchange(slot.has_run, true)) slot.spec.environment.emplace("LANDFALL_RESTARTED", "1");
+  const bool is_local = !slot.spec.remote_input;
+  if (is_local) {
+    slot.spec.environment[bootstrap::notes_variable] = notes_file(rank);
+    std::filesystem::remove(notes_file(rank));
+  }
+  const std::filesystem::path mark =
+      is_local && size() > 1 ? guardian_.scratch() / bootstrap::rank_mark : "";
   InputSocket input = slot.spec.remote_input ? InputSocket::open() : InputSocket{};
   const ProcessSpec spec{.command = command,
                          .environment = slot.spec.environment,
@@ -61,7 +69,8 @@ void RankSet::launch(Rank rank, const Command& command) {
                          .output = output_file(rank),
                          .errors = errors_file(rank),
                          .registry = guardian_.registry(),
-                         .pid_variable = slot.spec.pid_variable};
+                         .pid_variable = slot.spec.pid_variable,
+                         .left_open = mark};
   slot.process = slot.spec.starter ? slot.spec.starter(spec) : std::make_unique<Process>(spec);
   input.childs = {};
   slot.remote_input = InputQueue(std::move(input.ours));
@@ -95,6 +104,29 @@ std::optional<Exit> RankSet::farewell_of(Rank rank) const {
     }
   }
   return exits.size() < 2 ? std::nullopt : std::optional(exits.back());
+}
+
+bootstrap::Notes RankSet::notes_of(Rank rank) const try {
+  if (!is_remote(rank)) return bootstrap::Notes::parse(contents_of(notes_file(rank)));
+  bootstrap::Notes notes;
+  for (const LabelledPipe& pipe : slots_[rank].pipes)
+    notes.sum |= keeper::notes_in(pipe.farewell->marks(pipe.path), slots_[rank].restarts).sum;
+  return notes;
+} catch (const std::system_error&) {
+  return {};
+}
+
+bool RankSet::has_more_output(Rank rank) try {
+  std::uint64_t bytes = 0;
+  bool is_full = false;
+  for (const LabelledPipe& pipe : slots_.at(rank).pipes) {
+    const Seams::Level level = pipe.seams->level(pipe.path);
+    bytes += level.written_bytes;
+    is_full = is_full || level.is_full;
+  }
+  return std::exchange(slots_[rank].output_bytes, bytes) != bytes || is_full;
+} catch (const std::system_error&) {
+  return false;
 }
 
 std::size_t RankSet::held_bytes() const {
@@ -134,6 +166,10 @@ void RankSet::signal_all(int signal_number) const {
 std::filesystem::path RankSet::file(Rank rank, const char* stream) const {
   if (output_ == Output::inherited) return {};
   return guardian_.scratch() / fmt::format("{}.{}", rank, stream);
+}
+
+std::filesystem::path RankSet::notes_file(Rank rank) const {
+  return guardian_.scratch() / fmt::format("{}.notes", rank);
 }
 
 }  // namespace landfall::launch

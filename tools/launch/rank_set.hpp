@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "bootstrap/notes.hpp"
 #include "landfall/types.hpp"
 #include "launch/guardian.hpp"
 #include "launch/input_socket.hpp"
@@ -56,6 +57,10 @@ class RankSet {
   [[nodiscard]] bool has_earlier_proxies() const;
   /// What the present process has told of its end, once all of its output has come.
   [[nodiscard]] std::optional<Exit> farewell_of(Rank rank) const;
+  /// Of the present process, once it has ended.
+  [[nodiscard]] bootstrap::Notes notes_of(Rank rank) const;
+  /// Whether output has come since the last such question, or waits for room in the rank's pipes.
+  [[nodiscard]] bool has_more_output(Rank rank);
   [[nodiscard]] const std::vector<LabelledPipe>& pipes_of(Rank rank) const {
     return slots_.at(rank).pipes;
   }
@@ -66,7 +71,7 @@ class RankSet {
   void end_if_stopped(Rank rank);
   /// Has the keeper of a remote rank that has ended clean up, as it does when ssh exits.
   void hang_up(Rank rank) { slots_.at(rank).remote_input = {}; }
-  /// Sends a signal that programs can catch to every rank, wherever it runs.
+  /// Sends a signal to every rank, wherever it runs.
   void pass_on(int signal_number);
   /// False while some proxy has yet to make room for its input.
   bool flush_inputs();
@@ -84,11 +89,13 @@ class RankSet {
     InputQueue remote_input;
     std::unique_ptr<Process> process;
     unsigned restarts = 0;
+    std::uint64_t output_bytes = 0;  ///< As `has_more_output` last saw them.
     bool has_run = false;
   };
 
   void launch(Rank rank, const Command& command);
   [[nodiscard]] std::filesystem::path file(Rank rank, const char* stream) const;
+  [[nodiscard]] std::filesystem::path notes_file(Rank rank) const;
 
   Output output_;
   const Guardian& guardian_;

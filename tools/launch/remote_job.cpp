@@ -60,19 +60,40 @@ Rank size_of(const RemoteJobSpec& spec, std::size_t slots) {
                                           spec.hosts_file, slots, spec.ranks));
 }
 
-/// Takes the slots of the last hosts off the end of the list.
+/// Takes all slots of the last hosts out of the list.
 std::deque<HostSlot> take_spares(std::vector<HostSlot>& slots, unsigned hosts,
                                  const std::string& source) {
   std::deque<HostSlot> spares;
   for (unsigned taken = 0; taken < hosts && !slots.empty(); ++taken) {
-    do {
-      spares.push_front(std::move(slots.back()));
-      slots.pop_back();
-    } while (!slots.empty() && slots.back().host == spares.front().host);
+    const auto own = std::stable_partition(
+        slots.begin(), slots.end(),
+        [host = slots.back().host](const HostSlot& slot) { return slot.host != host; });
+    spares.insert(spares.begin(), own, slots.end());
+    slots.erase(own, slots.end());
   }
   if (!slots.empty()) return spares;
   throw std::invalid_argument(
       fmt::format("{} has no host left for the ranks, after {} spares", source, hosts));
+}
+
+std::optional<std::string> take_spare_for(HostSlot& slot, bool is_host_lost,
+                                          std::deque<HostSlot>& spares) {
+  // The lost host may be a spare that has other slots.
+  if (is_host_lost)
+    std::erase_if(spares, [&](const HostSlot& spare) { return spare.host == slot.host; });
+  if (spares.empty()) return std::nullopt;
+  slot = std::move(spares.front());
+  spares.pop_front();
+  return slot.host;
+}
+
+std::string as_hosts_file(std::span<const HostSlot> slots) {
+  std::string text;
+  for (const HostSlot& slot : slots) {
+    text += slot.host.find(':') == std::string::npos ? slot.host : '[' + slot.host + ']';
+    text += slot.port == 0 ? " slots=1\n" : fmt::format(":{} slots=1\n", slot.port);
+  }
+  return text;
 }
 
 /// The rank would refuse this too, but the others would then have to be ended.
@@ -122,7 +143,8 @@ std::string id_of(const std::string& launch) {
 /// NAME=value for each option that the user has set, and for the job's id.
 Command option_assignments(Environment environment, const std::string& launch) {
   environment.merge(current_environment());
-  for (const char* ours : {"PID", "RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST", "SECRET_FILE"}) {
+  for (const char* ours :
+       {"PID", "NOTES", "RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST", "SECRET_FILE"}) {
     environment.erase(std::string("LANDFALL_") + ours);
   }
   environment["LANDFALL_JOB_ID"] = id_of(launch);
@@ -140,7 +162,7 @@ const std::string& login_of(const HostSlot& slot) {
 
 /// Null if no host would gain by one.
 std::unique_ptr<Agents> start_agents(const RemoteJobSpec& spec, std::vector<HostSlot> slots,
-                                     const std::deque<HostSlot>& spares) {
+                                     const std::deque<HostSlot>& spares, const Recovery& recovery) {
   // With a connection of its own, a rank takes only a few of this process's.
   constexpr std::size_t descriptors_for_a_rank = 16;
   slots.insert(slots.end(), spares.begin(), spares.end());
@@ -149,19 +171,22 @@ std::unique_ptr<Agents> start_agents(const RemoteJobSpec& spec, std::vector<Host
     return nullptr;
   std::map<std::string, unsigned> counts;
   std::vector<std::string> hosts;
-  std::size_t first_spare = 0;
   for (const HostSlot& slot : slots) {
     if (++counts[login_of(slot)] == (spec.fan_out == 0 ? 2U : 1U)) hosts.push_back(login_of(slot));
-    if (&slot == &slots[slots.size() - spares.size() - 1]) first_spare = hosts.size();
   }
   if (hosts.empty()) return nullptr;
   // A terminal, as from `ssh -tt`, would change the bytes.
   constexpr const char* script =
       R"sh([ -t 1 ] && exit; [ -x "$1" ] || set -- landfall; exec "$1" agent "$0" 2>/dev/null)sh";
+  if (spec.fan_out > 0 && recovery.is_on()) {
+    print_whole(stderr,
+                "landfall: this job is to outlive a lost host, so each host is reached from here, "
+                "and not through the tree of --fan-out\n");
+  }
   return std::make_unique<Agents>(
       Agents::Plan{spec.agent, spec.remote_start,
                    shell_line({"/bin/sh", "-c", script, Trunk::format, spec.agent}),
-                   std::move(hosts), first_spare, spec.fan_out});
+                   std::move(hosts), recovery.is_on() ? 0 : spec.fan_out});
 }
 
 }  // namespace
@@ -185,9 +210,12 @@ Command default_remote_start() {
 
 int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery) {
   // Only once, since it may be a pipe.
-  const std::string hosts = bootstrap::read_file(spec.hosts_file, "hosts file");
-  std::vector<HostSlot> slots = parse_hosts(hosts, spec.hosts_file);
+  std::string hosts = bootstrap::read_file(spec.hosts_file, "hosts file");
+  const std::vector<HostSlot> listed = parse_hosts(hosts, spec.hosts_file);
+  std::vector<HostSlot> slots = listed;
   std::deque<HostSlot> spares = take_spares(slots, recovery.spare_hosts, spec.hosts_file);
+  // The ranks number the slots in the order of the file.
+  if (!std::equal(slots.begin(), slots.end(), listed.begin())) hosts = as_hosts_file(slots);
   const Rank size = size_of(spec, slots.size());
   recovery.check(size);
   check_loopback(std::span(slots).first(size), spec.hosts_file);
@@ -210,7 +238,7 @@ int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery) {
   environment[bootstrap::called_at_variable] = addresses_of(slots.front().host);
   const Command with_options = wrapped({"env"}, option_assignments(environment, launch));
 
-  const auto agents = start_agents(spec, {slots.begin(), slots.begin() + size}, spares);
+  const auto agents = start_agents(spec, {slots.begin(), slots.begin() + size}, spares, recovery);
   decltype(RankSpec::starter) starter;
   if (agents) starter = std::bind_front(&Agents::start, agents.get());
   RankSet ranks(size, Output::labelled, guardian, keeper::farewell(launch));
@@ -233,18 +261,14 @@ int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery) {
                        .restart_command = [&, rank] { return again_on_host(rank); },
                        .starter = starter});
   };
-  const auto move_to_spare = [&](Rank rank) -> std::optional<std::string> {
-    // The rank may be leaving a spare host, which has other slots.
-    std::erase_if(spares, [&](const HostSlot& spare) { return spare.host == slots[rank].host; });
-    if (spares.empty()) return std::nullopt;
-    slots[rank] = std::move(spares.front());
-    spares.pop_front();
-    return slots[rank].host;
+  const auto move_to_spare = [&](Rank rank, bool is_host_lost) {
+    return take_spare_for(slots[rank], is_host_lost, spares);
   };
   return supervise(
       ranks,
       {.start = start,
        .recovery = recovery,
+       .must_be_joined = must_be_joined(size, spec.environment),
        .location = {{"LANDFALL_JOB_DIR", guardian.job_dir()}, {"LANDFALL_HOSTS", ""}},
        .log = &log,
        .await_end = [&](Rank rank) { return from_afar(rank, keeper::await_end(launch, rank)); },

@@ -21,8 +21,8 @@ struct RemoteJobSpec {
   /// or in its PATH, share one connection.
   std::string agent{};
   /// Starts the agents in a tree, in which no host reaches more others. That spares this host a
-  /// connection to each, but a lost host then takes those below it along, so the default of 0 makes
-  /// no tree. Use it if this host cannot hold so many: see journal/agents.md.
+  /// connection to each. But a lost host takes those below it along, so a job that recovers gets no
+  /// tree, and nor does the default of 0.
   unsigned fan_out = 0;
 };
 

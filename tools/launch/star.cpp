@@ -80,7 +80,8 @@ Command enter(const std::string& holder, const std::string& network, const Comma
 /// A private /run gives `ip netns` somewhere to name the ranks' namespaces.
 ProcessSpec holder(const Guardian& guardian) {
   return {.command = {"unshare", "--map-root-user", "--net", "--mount", "/bin/sh", "-c",
-                      "mount -t tmpfs star /run || exit; while :; do kill -s STOP $$; done"},
+                      "trap '' HUP INT QUIT TERM USR1 USR2; mount -t tmpfs star /run || exit; "
+                      "while :; do kill -s STOP $$; done"},
           .output = holder_log(guardian),
           .errors = holder_log(guardian),
           .registry = guardian.registry()};

@@ -4,12 +4,11 @@
 
 #include <algorithm>
 #include <future>
-#include <map>
 #include <set>
 #include <utility>
 
-#include "bootstrap/secret.hpp"
 #include "launch/end_watch.hpp"
+#include "launch/job_status.hpp"
 #include "launch/signal_queue.hpp"
 #include "launch/surveyor.hpp"
 
@@ -17,6 +16,8 @@ namespace landfall::launch {
 namespace {
 
 using namespace std::chrono_literals;
+using Cause = Ending::Cause;
+using Remedy = Ending::Remedy;
 
 /// Every rank hears of a failure within this time, and may want to say so or save its work.
 constexpr auto time_to_report = 10s;
@@ -24,22 +25,11 @@ constexpr auto time_to_terminate = 2s;
 constexpr auto pause_for_input = 10ms;
 /// The rank that aborts the job has this long to give the cause.
 constexpr auto time_to_abort = 1s;
+/// The connection to a rank that has been killed ends once it has brought nothing for so long.
+constexpr auto time_for_output = 1s;
 constexpr auto log_period = 100ms;
 /// The ranks that fail after these most likely do so because of them.
 constexpr unsigned failures_named = 8;
-
-/// Of a rank's process.
-struct End {
-  Rank rank;
-  Exit exit;
-  bool was_retired = false;   ///< By the keeper or the user, while it still ran.
-  bool was_shut_out = false;  ///< A restart that never got back into the job.
-
-  [[nodiscard]] std::string describe() const {
-    return fmt::format("rank {} {}", rank,
-                       was_retired ? "is out of the job's reach, or was retired" : exit.describe());
-  }
-};
 
 class Supervisor {
  public:
@@ -49,6 +39,7 @@ class Supervisor {
         log_(supervision.log),
         move_to_spare_(supervision.move_to_spare),
         recovery_(supervision.recovery),
+        demands_{recovery_.min_ranks, supervision.must_be_joined},
         restarts_(recovery_.restarts) {
     if (restarts_ > 0) surveyor_.emplace(ranks, supervision.location);
     if (supervision.await_end) end_watch_.emplace(ranks, supervision.await_end);
@@ -70,7 +61,9 @@ class Supervisor {
       for (const int number : signals_.take(wake_at)) handle_signal(number);
       if (deadline_ && Clock::now() >= *deadline_) escalate();
     }
-    judge_the_retired();
+    const JobStatus status = status_of(endings_, history(), demands_);
+    if (!status.reason.empty()) say(status.reason);
+    exit_code_ = status.code;
     await_proxies();
     if (failures_ > failures_named) {
       say(fmt::format("{} more ranks failed", failures_ - failures_named));
@@ -130,7 +123,7 @@ class Supervisor {
   bool collect_proxies() {
     bool has_present = false;
     for (Rank rank = 0; rank < ranks_.size(); ++rank) {
-      if (retired_.contains(rank)) continue;
+      if (left_out_.contains(rank)) continue;
       if (!ranks_.started(rank) || !ranks_.process(rank).is_regarded_as_ended()) continue;
       const std::optional<Exit> exit = ranks_.process(rank).own_exit();
       has_present = has_present || !exit;
@@ -156,23 +149,42 @@ class Supervisor {
     }
   }
 
+  [[nodiscard]] const membership::History& history() const {
+    static const membership::History none;
+    return log_ != nullptr ? log_->history() : none;
+  }
+
+  [[nodiscard]] Ending ending_of(Rank rank, const Exit& exit) const {
+    const bool is_host_lost =
+        exit.code == no_connection && ranks_.is_remote(rank) && !ranks_.farewell_of(rank);
+    return {.rank = rank,
+            .exit = exit,
+            .cause = is_host_lost ? Cause::host_lost : Cause::exit,
+            .notes = ranks_.notes_of(rank)};
+  }
+
   void collect_exits() {
-    std::vector<End> ended;
+    std::vector<Ending> ended;
     for (const Rank rank : live_) {
-      if (const auto exit = ranks_.process(rank).wait_for(0ms)) ended.push_back({rank, *exit});
+      if (const auto exit = ranks_.process(rank).wait_for(0ms))
+        ended.push_back(ending_of(rank, *exit));
     }
     // Of ranks found dead together, one that a signal ended is the likelier cause.
     std::stable_partition(ended.begin(), ended.end(),
-                          [](const End& end) { return end.exit.signal != 0; });
+                          [](const Ending& end) { return end.exit.signal != 0; });
+    // Only now, since an abort is entered before any rank exits for it.
+    if (log_ != nullptr) log_->refresh();
+    if (phase_ < Phase::terminating) look_for_abort(ended);
     if (log_ != nullptr) {
-      // Only now, since an abort is entered before any rank exits for it.
-      log_->refresh();
-      for (End& end : ended) end.was_shut_out = is_shut_out(end.rank);
-      if (log_->history().abort() && phase_ < Phase::terminating) handle_abort();
-      if (recovery_.is_on() && phase_ == Phase::running) add_the_cut_off(ended);
+      // ssh may still reach a host from which a restarted rank cannot reach the job.
+      for (Ending& end : ended) {
+        if (end.cause == Cause::exit && is_shut_out(end.rank)) end.cause = Cause::shut_out;
+      }
+      if (phase_ == Phase::running) add_the_retired(ended);
+      for (Ending& end : ended) end.locate_in(history());
       enter_in_log(ended);
     }
-    for (const End& end : ended) handle_exit(end);
+    for (const Ending& end : ended) handle_exit(end);
     if (log_ != nullptr && log_->job() != nullptr && phase_ == Phase::running) end_latecomers();
   }
 
@@ -186,14 +198,14 @@ class Supervisor {
 
   /// Once the members of the last view have exited, a restarted rank has no job left to join.
   void end_latecomers() {
-    if (may_have_more_stages() ||
+    if (may_be_part_of_a_script(*log_->job()) ||
         !std::ranges::all_of(live_, [this](Rank rank) { return is_shut_out(rank); })) {
       return;
     }
     for (const Rank rank : std::set(live_)) {
       say(fmt::format("the job has ended before rank {} could rejoin it", rank));
       dismiss(rank, {});
-      leave_out(rank, {});
+      leave_out(rank);
     }
   }
 
@@ -204,35 +216,43 @@ class Supervisor {
     ranks_.hang_up(rank);
   }
 
-  void handle_abort() {
-    const membership::Entry& abort = *log_->history().abort();
-    const wire::Member& caller = abort.members.at(0);
-    // A rank gives the cause itself.
-    say(caller.is_vacancy() ? "the job is aborted: " + abort.text
-                            : fmt::format("rank {} has aborted the job", caller.rank));
-    if (exit_code_ == 0) exit_code_ = static_cast<int>(abort.number);
+  /// A rank's note stands in for a log that it could not write.
+  void look_for_abort(const std::vector<Ending>& ended) {
+    const auto has_aborted = [](const Ending& end) {
+      return end.notes.has(bootstrap::Note::aborted);
+    };
+    if (const auto& abort = history().abort()) {
+      const wire::Member& caller = abort->members.at(0);
+      // A rank gives the cause itself.
+      say(caller.is_vacancy() ? "the job is aborted: " + abort->text
+                              : fmt::format("rank {} has aborted the job", caller.rank));
+    } else if (std::ranges::any_of(ended, has_aborted)) {
+      say("a rank has aborted the job");
+    } else {
+      return;
+    }
     phase_ = Phase::terminating;
     surveyor_.reset();
     deadline_ = Clock::now() + time_to_abort;
   }
 
-  /// The keeper retires a rank long before ssh gives up on its host.
-  void add_the_cut_off(std::vector<End>& ended) {
+  /// A retired process may be stopped or cut off for good, so nothing waits for its exit.
+  void add_the_retired(std::vector<Ending>& ended) {
     for (const Rank rank : live_) {
       if (!log_->is_retired_by_others(rank)) continue;
       // How it ends no longer matters, even if that is with 0 or with an unheard failure.
-      std::erase_if(ended, [&](const End& end) { return end.rank == rank; });
+      std::erase_if(ended, [&](const Ending& end) { return end.rank == rank; });
       const Exit exit{.code = EXIT_FAILURE};
-      ended.push_back({rank, exit, /*was_retired=*/true});
+      ended.push_back({rank, exit, Cause::retired});
       dismiss(rank, exit);
     }
   }
 
   /// Ranks that end together get one entry, so that their replacements need only one roll call.
-  void enter_in_log(const std::vector<End>& ended) {
+  void enter_in_log(const std::vector<Ending>& ended) {
     std::vector<Rank> finished;
     std::vector<Rank> failed;
-    for (const End& end : ended) (end.exit.ok() ? finished : failed).push_back(end.rank);
+    for (const Ending& end : ended) (end.exit.ok() ? finished : failed).push_back(end.rank);
     log_->retire(failed);
     // Only a replacement, or a view after a failure, has to know of these.
     if (recovery_.is_on()) log_->finish(finished);
@@ -250,7 +270,7 @@ class Supervisor {
     }
   }
 
-  bool restart(const End& end) {
+  bool restart(const Ending& end) {
     if (restarts_ == 0) return false;
     say(fmt::format("{}; restarting it ({} restarts left)", end.describe(), --restarts_));
     // With no restart left, ending a rank would only end the job.
@@ -258,85 +278,57 @@ class Supervisor {
     return start_again(end.rank);
   }
 
-  bool move(const End& end) {
-    const auto host = move_to_spare_ ? move_to_spare_(end.rank) : std::nullopt;
+  bool move(const Ending& end, bool is_host_lost) {
+    const auto host = move_to_spare_ ? move_to_spare_(end.rank, is_host_lost) : std::nullopt;
     if (!host) return false;
     say(fmt::format("{}; moving it to the spare host {}", end.describe(), *host));
     return start_again(end.rank);
   }
 
-  void leave_out(Rank rank, const Exit& exit) {
+  void leave_out(Rank rank) {
     log_->give_up(rank);
-    retired_.emplace(rank, std::pair(exit, log_->job()));
+    left_out_.insert(rank);
     live_.erase(rank);
     ranks_.hang_up(rank);
   }
 
-  bool go_on_without(const End& end) {
-    const std::size_t others = ranks_.size() - retired_.size() - 1;
+  bool go_on_without(const Ending& end) {
+    const std::size_t others = ranks_.size() - left_out_.size() - 1;
     if (recovery_.min_ranks == 0 || others < recovery_.min_ranks) return false;
-    say(fmt::format("{}; the job goes on with {} ranks", end.describe(), others));
-    leave_out(end.rank, end.exit);
+    say(live_.size() == 1
+            ? end.describe()
+            : fmt::format("{}; the job goes on with {} ranks", end.describe(), others));
+    leave_out(end.rank);
     return true;
   }
 
-  /// A script names its stages, and may have more to do after each. That of a single rank need not
-  /// name them.
-  [[nodiscard]] bool may_have_more_stages() const {
-    return log_->job()->stage() != bootstrap::hash_of_stage("") || log_->job()->size() == 1;
-  }
-
-  /// Whether the ranks have nothing left to do but exit.
-  [[nodiscard]] bool is_work_done() const {
-    return log_->job()->is_done() && !may_have_more_stages();
-  }
-
-  /// A program that fails by itself has something to say, which a restart would hide.
-  bool excuse(const End& end, bool is_host_lost) {
-    const bool was_killed = end.exit.code == 128 + SIGKILL || end.exit.code == 128 + SIGTERM;
-    if (!was_killed && !end.was_retired && !is_host_lost && !end.was_shut_out) return false;
-    say(end.describe() + ", after the job's work was done");
-    leave_out(end.rank, {});
-    return true;
-  }
-
-  /// A restart on a host that is lost would only fail again, so it is the last resort.
-  bool recover_from(const End& end) {
+  Remedy recover_from(const Ending& end) {
+    if (is_beyond_remedy(end, history())) return Remedy::none;
     // Until the job has started, the others look for every rank where the hosts file has it.
-    if (log_ == nullptr || log_->job() == nullptr) return restart(end);
-    // ssh may still reach a host from which a restarted rank cannot reach the job.
-    const bool is_host_lost = ranks_.is_remote(end.rank) &&
-                              (end.was_retired || end.was_shut_out ||
-                               (end.exit.code == no_connection && !ranks_.farewell_of(end.rank)));
-    if (is_work_done()) return excuse(end, is_host_lost);
-    return (!is_host_lost && restart(end)) || move(end) || go_on_without(end) ||
-           (is_host_lost && restart(end));
+    if (log_ == nullptr || log_->job() == nullptr)
+      return restart(end) ? Remedy::restarted : Remedy::none;
+    if (log_->job()->is_done() && !may_be_part_of_a_script(*log_->job())) {
+      if (end.is_own_failure()) return go_on_without(end) ? Remedy::left_out : Remedy::none;
+      say(end.describe() + ", after the job's work was done");
+      leave_out(end.rank);
+      return Remedy::left_out;
+    }
+    // A restart on a host that is lost would only fail again, so it is the last resort.
+    const bool is_host_lost = ranks_.is_remote(end.rank) && end.cause != Cause::exit;
+    if ((!is_host_lost && restart(end)) || move(end, is_host_lost)) return Remedy::restarted;
+    if (go_on_without(end)) return Remedy::left_out;
+    return is_host_lost && restart(end) ? Remedy::restarted : Remedy::none;
   }
 
-  /// A rank may fail so late that the others finish without noticing, and its part is then missing.
-  void judge_the_retired() {
-    for (const auto& [rank, retirement] : retired_) {
-      const auto& [exit, job] = retirement;
-      const membership::Roster& places = job->view().places;
-      if (exit_code_ != 0 || rank >= places.size() || places[rank].is_vacancy()) continue;
-      if (exit.ok() || (job->is_done() && job != log_->job())) continue;
-      say(fmt::format("rank {} failed in the job's last view, so its work may be missing", rank));
-      exit_code_ = exit.code;
-    }
-  }
-
-  void handle_exit(const End& end) {
-    const auto& [rank, exit, was_retired, was_shut_out] = end;
-    const bool could_help = !exit.ok() && exit.code != LANDFALL_EXIT_UNHEARD_FAILURE;
-    if (could_help && phase_ == Phase::running && recover_from(end)) return;
-    live_.erase(rank);
-    ranks_.hang_up(rank);
-    if (exit.ok()) return;
-    if (exit_code_ == 0) exit_code_ = exit.code;
-    const bool our_doing = interrupted_by_ != 0 || phase_ > Phase::reporting;
-    if (!our_doing && ++failures_ <= failures_named) {
-      say(end.describe());
-    }
+  void handle_exit(Ending end) {
+    if (interrupted_by_ != 0 || phase_ > Phase::reporting) end.cause = Cause::launcher;
+    if (!end.exit.ok() && phase_ == Phase::running) end.remedy = recover_from(end);
+    endings_.push_back(end);
+    if (end.remedy != Remedy::none) return;
+    live_.erase(end.rank);
+    ranks_.hang_up(end.rank);
+    if (end.exit.ok()) return;
+    if (end.cause != Cause::launcher && ++failures_ <= failures_named) say(end.describe());
     if (phase_ == Phase::running) escalate();
   }
 
@@ -349,14 +341,21 @@ class Supervisor {
         ranks_.pass_on(number);
         break;
       case SIGTSTP:
-        ranks_.signal_all(SIGSTOP);
-        std::raise(SIGSTOP);
-        ranks_.signal_all(SIGCONT);
+        pause_job();
         break;
       default:
+        if (phase_ == Phase::killing) ranks_.signal_all(SIGKILL);
         pass_on_and_wake(number);
         if (std::exchange(interrupted_by_, number) != 0 || phase_ == Phase::running) escalate();
     }
+  }
+
+  void pause_job() {
+    if (end_watch_)
+      return say("Ctrl-Z is ignored, since the ranks on other hosts need this process");
+    ranks_.signal_all(SIGSTOP);
+    std::raise(SIGSTOP);
+    ranks_.signal_all(SIGCONT);
   }
 
   /// A stopped rank could not act on the signal, and a stopped ssh could not carry it.
@@ -379,9 +378,18 @@ class Supervisor {
                             : fmt::format("ending the {} ranks that remain", live_.size()));
       pass_on_and_wake(SIGTERM);
     } else {
-      phase_ = Phase::killing;
-      deadline_.reset();
-      ranks_.signal_all(SIGKILL);
+      kill_ranks();
+    }
+  }
+
+  /// A remote rank's connection stays for as long as it has output to bring.
+  void kill_ranks() {
+    const bool is_repeated = std::exchange(phase_, Phase::killing) == Phase::killing;
+    deadline_ = Clock::now() + time_for_output;
+    if (!is_repeated) ranks_.pass_on(SIGKILL);
+    for (const Rank rank : live_) {
+      if (!ranks_.is_remote(rank)) continue;
+      if (!ranks_.has_more_output(rank) && is_repeated) ranks_.process(rank).signal(SIGKILL);
     }
   }
 
@@ -394,14 +402,15 @@ class Supervisor {
   RankSet& ranks_;
   std::function<void(Rank)> start_;
   LaunchLog* log_;
-  std::function<std::optional<std::string>(Rank)> move_to_spare_;
+  std::function<std::optional<std::string>(Rank, bool)> move_to_spare_;
   Recovery recovery_;
+  Demands demands_;
   unsigned restarts_;
   std::optional<Surveyor> surveyor_;  // Only while a rank can be replaced.
   std::optional<EndWatch> end_watch_;
   std::set<Rank> live_;
-  /// The job goes on without these. Each has the stage that was the newest when it failed.
-  std::map<Rank, std::pair<Exit, const membership::Job*>> retired_;
+  std::set<Rank> left_out_;
+  std::vector<Ending> endings_;
   Phase phase_ = Phase::running;
   std::optional<Clock::time_point> deadline_;
   int interrupted_by_ = 0;

@@ -12,6 +12,7 @@ struct Supervision {
   /// Starts a rank. Signals are passed on from before the first.
   std::function<void(Rank)> start;
   Recovery recovery{};
+  bool must_be_joined = false;  ///< See `Demands`.
   /// With these variables, this program's `status` command finds the job. Needed for restarts.
   Environment location{};
   /// Where the ends of ranks are entered, if anywhere. A recovery needs one.
@@ -19,8 +20,13 @@ struct Supervision {
   /// For ranks on other hosts: see `EndWatch`.
   std::function<Command(Rank)> await_end{};
   /// Has the rank's next process start on a spare host, and names that. Empty if none is left.
-  std::function<std::optional<std::string>(Rank)> move_to_spare{};
+  std::function<std::optional<std::string>(Rank, bool is_host_lost)> move_to_spare{};
 };
+
+/// Any command may be run as ranks, but one that is given a stage is meant to join.
+inline bool must_be_joined(Rank size, const Environment& given) {
+  return size > 1 && given.contains("LANDFALL_STAGE");
+}
 
 /// Starts the ranks, waits for them, and restarts or ends them: see `LocalJob::run`.
 int supervise(RankSet& ranks, const Supervision& supervision);

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V14. The disk of the job folder is full when rank 1 aborts with status 3, under landfall run --restart. The
 # launcher must exit with 3 and restart nothing. CONTROL=1: the disk has room.
-# Known issue: restarts, and the launcher.*s status was .*after .*s
 source "$(dirname "$0")/lib.sh"
 scenario <<'END'
 sh("mkdir disk && mount -t tmpfs -o size=1m none disk")

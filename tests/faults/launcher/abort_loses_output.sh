@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Three ranks on a host with an agent print and flush 1,500 lines each. Then rank 1 aborts, while the
 # reader of the launcher's output is 4 s behind. CONTROL: rank 1 exits with 3 instead.
-# Known issue: of the .*lines that were flushed before the abort appeared
 source "$(dirname "$0")/lib.sh"
 build program
 echo '127.0.0.1 slots=3' >hosts

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Ctrl-Z on `landfall run --hosts --restart`, and fg 14 s later. The job commits after each step.
 # It must finish, and restart nothing. CONTROL: no Ctrl-Z.
-# Known issue: the job exits with .*after .*restarts: .*program: the job.*s keeper
 source "$(dirname "$0")/lib.sh"
 build program
 echo '127.0.0.1 slots=3' >hosts

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # The launcher's standard error is on a full disk. What the ranks print there is lost, so the job must
 # fail, as it does for standard output. CONTROL: the disk has room.
-# Known issue: the ranks.*standard error was lost, and the job exits with
 source "$(dirname "$0")/lib.sh"
 errors=/dev/full
 [[ -z $control ]] || errors=errors.txt

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Rank 2 of a program without views fails to write its part, a second after the others have exited.
 # Nobody is left to go on without it, so the job must fail. CONTROL: no --min-ranks.
-# Known issue: only part.*part.*were written, and the job exits with .*: landfall:
 source "$(dirname "$0")/lib.sh"
 build program
 options=(--min-ranks 2)

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Under the Slurm recipe with RESTARTS=3, rank 1 aborts with the status 3. Nothing may be restarted,
 # and the job must end with 3. CONTROL: no RESTARTS.
-# Known issue: ranks were started .*times, and abort.*ended the job with
 source "$(dirname "$0")/lib.sh"
 build program
 chmod 755 .  # munged wants every folder above its socket to be open.

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Under the Slurm recipe with RESTARTS=3, rank 1 of `landfall replay` cannot write its trace, and exits
 # with 1. No stage is named. The job must fail. CONTROL: no RESTARTS.
-# Known issue: rank .*failed by itself and wrote no trace, yet Slurm records the job
 source "$(dirname "$0")/lib.sh"
 chmod 755 .  # munged wants every folder above its socket to be open.
 landfall generate stencil --ranks 2 --tasks 200 --block-scale 0.01 --work-scale 0.1 >graph.csv || broken "no graph"

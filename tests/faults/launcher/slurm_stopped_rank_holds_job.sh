@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Under the Slurm recipe, rank 1 is stopped for good. A spare takes over, and all ranks finish.
 # The Slurm job must then end. CONTROL: rank 1 is killed instead.
-# Known issue: s after all ranks have finished, the job is RUNNING on .*nodes
 source "$(dirname "$0")/lib.sh"
 build program
 chmod 755 .  # munged wants every folder above its socket to be open.

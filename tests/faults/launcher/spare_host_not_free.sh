@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # The hosts file has a line for each slot, and goes round its three hosts twice. With --spare-hosts 1
 # the last host must get no rank, or the file must be refused. CONTROL: each host's lines are together.
-# Known issue: the job has .*ranks, and .*of them is on the spare host
 source "$(dirname "$0")/lib.sh"
 printf '127.0.0.%s\n' 1 2 3 1 2 3 >hosts
 [[ -z $control ]] || sort -o hosts hosts

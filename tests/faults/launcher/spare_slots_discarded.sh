@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A spare host has three slots. Rank 1 is killed, moves there, and is killed again. Then rank 2 is killed.
 # It must move to a free slot there. CONTROL: rank 1 is killed only once.
-# Known issue: rank .*was not moved although the spare host is up and empty, and the
 source "$(dirname "$0")/lib.sh"
 build program
 make_hosts 2

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Under plain `landfall run`, rank 1 of a program with views is stopped for good. The keeper retires it, and
 # the others finish and exit. The launcher must then end, with any status. CONTROL: --min-ranks 2.
-# Known issue: s after the stop, the others have finished, and the launcher has
 source "$(dirname "$0")/lib.sh"
 build program
 STEPS=40 landfall run -n 3 ${control:+--min-ranks 2} -- ./program commits >out 2>&1 &

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # I11. `landfall run -n 3` starts a wrapper that, like a container, has its own process ids and a clean environment.
 # The ranks must be one job, or the job must fail. CONTROL=1: the wrapper only clears the environment.
-# Known issue: the job exited with .*and its three processes .*joined as .*of
 source "$(dirname "$0")/lib.sh"
 build particles
 scenario <<'END'

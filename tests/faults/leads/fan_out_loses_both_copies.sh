@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K1. Six hosts with a rank each, under --fan-out 2 --restart --min-ranks 2. Step 3 is confirmed in memory, and the first host
 # crashes. The job must restore step 3, unless it was refused such saves. CONTROL=1: no --fan-out.
-# Known issue: step .*was confirmed.*One host crashed, and then restore failed:
 source "$(dirname "$0")/lib.sh"
 build ../saves/saver
 cat >ssh <<'END'

@@ -2,7 +2,6 @@
 # shellcheck disable=SC2086  # Lists of words are split on purpose.
 # B3, O3. Rank 2 of a job that uses views is stopped. The keeper retires it, and the others finish.
 # `landfall run`, with no option, must end too. CONTROL=1: the job has --min-ranks 2.
-# Known issue: s after ranks .*and .*had ended .*view .*has .*members.*the launcher
 source "$(dirname "$0")/lib.sh"
 build program
 options=; control && options='--min-ranks 2'

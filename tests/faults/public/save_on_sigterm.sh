@@ -2,7 +2,6 @@
 # shellcheck disable=SC2086  # Lists of words are split on purpose.
 # O4, K1. The launcher and all its children get SIGTERM at once, as from a service manager. The ranks save
 # 2 s later and exit. The next job must resume from that. CONTROL=1: only the launcher gets it.
-# Known issue: with --link .*gbit, nothing was saved: failed: rank .*: the job.*s keeper
 source "$(dirname "$0")/lib.sh"
 build solver
 for how in --restart '--link 1gbit'; do

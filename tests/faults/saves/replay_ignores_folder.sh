@@ -2,7 +2,6 @@
 # shellcheck disable=SC2012  # The names are plain.
 # G9; graphs#replaying: --checkpoint-dir "resumes from it". A run is interrupted, and repeated with
 # --checkpoint-every 0, which asks for no further checkpoints. It must resume, or say that it does not use the folder.
-# Known issue: the run ignored its checkpoint without a word, did all tasks again, and
 source "$(dirname "$0")/lib.sh"
 awk 'BEGIN { print "task,rank,work_us,bytes,inputs"; for (t = 0; t < 1000; ++t) print t "," t % 2 ",3000,4096," (t ? t - 1 : "") }' >graph.csv
 start first.log -n 2 -- landfall replay graph.csv --checkpoint-dir "$work/run" --checkpoint-every 0.2

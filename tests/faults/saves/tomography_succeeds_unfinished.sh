@@ -2,7 +2,6 @@
 # shellcheck disable=SC2046  # Lists of words are split on purpose.
 # K9, V8 ("a job that loses all its ranks at once" fails). The folder has a velocity.csv from earlier work (control: it
 # has none). Both ranks are killed at iteration 50. If the job exits 0, it must have written its own result.
-# Known issue: the job stopped at iteration .*and exited .*and velocity.*csv is the
 source "$(dirname "$0")/lib.sh"
 sources=$CHECKOUT/examples/tomography
 printf '%s\0' "$sources"/*.cpp | xargs -0 -n 1 -P "$(nproc)" g++ -std=c++20 -O1 -c $(pkg-config --cflags landfall) &&

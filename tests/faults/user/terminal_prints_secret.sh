@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # The user's ssh configuration asks for a terminal. The job may be refused, but not print its secret.
-# Known issue: the launcher gave .*and the secret is in .*lines of its output
 source "$(dirname "$0")/lib.sh"
 on_hosts <<'END'
 make_hosts()

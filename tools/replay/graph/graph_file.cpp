@@ -4,6 +4,8 @@
 #include <array>
 #include <filesystem>
 #include <fstream>
+#include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <stdexcept>
@@ -121,6 +123,7 @@ class Parser {
         add_row();
       }
     }
+    refuse_wide_rows();
     tell_of_skipped_tasks("it is part of a comment");
     if (graph_.size() == 0) throw std::invalid_argument("there is a header but no task");
     return std::move(graph_);
@@ -131,7 +134,7 @@ class Parser {
     return std::ranges::find(layout_, index) != layout_.end();
   }
 
-  enum class Doubt : std::uint8_t { rounding, quote, label, overflow, thousands };
+  enum class Doubt : std::uint8_t { rounding, quote, label, overflow };
 
   void doubt(Doubt kind, const std::string& text) {
     if (warn_ && doubts_told_.insert(kind).second)
@@ -213,20 +216,42 @@ class Parser {
                                          "input, separate inputs with spaces",
                                          shown(csv_.field(next))));
     }
-    // Some files end every row with a separator, or pad their tasks' numbers with zeros.
-    if (graph_.size() == 0) usual_width_ = std::max(width_, csv_.width());
+    // Some files pad their tasks' numbers with zeros.
     pads_with_zeros_ = pads_with_zeros_ || is_padded(field(task_id));
-    const bool has_signs =
-        csv_.width() > usual_width_ || (is_padded(field(inputs)) && !pads_with_zeros_);
-    if (!has_signs || csv_.separator() != ',') return;
-    const auto pair = std::ranges::adjacent_find(csv_.fields(), [](auto left, auto right) {
-      return left.size() <= 3 && right.size() == 3 &&
-             is_number(fmt::format("{},{}", left, right), ',');
-    });
-    if (pair == csv_.fields().end()) return;
-    doubt(Doubt::thousands,
-          "every comma here parts two fields. If one is meant to group thousands, as in 64,000, "
-          "remove it");
+    if (is_padded(field(inputs)) && !pads_with_zeros_ && layout_[inputs] > 0 &&
+        are_one_number(csv_.field(layout_[inputs] - 1), field(inputs))) {
+      refuse_thousands(csv_.line());
+    }
+    least_width_ = std::min(least_width_, csv_.width());
+    if (csv_.width() <= width_) return;
+    const auto pair =
+        std::ranges::adjacent_find(csv_.fields(), std::bind_front(&Parser::are_one_number, this));
+    if (pair == csv_.fields().end()) {
+      plain_widths_.insert(csv_.width());
+    } else {
+      doubtful_lines_.emplace(csv_.width(), csv_.line());
+    }
+  }
+
+  [[nodiscard]] bool are_one_number(std::string_view left, std::string_view right) const {
+    return csv_.separator() == ',' && left.size() <= 3 && !left.starts_with('0') &&
+           right.substr(0, right.find('.')).size() == 3 &&
+           is_number(fmt::format("{},{}", left, right), ',');
+  }
+
+  /// Some files end every row but the header with a separator.
+  void refuse_wide_rows() {
+    if (plain_widths_.contains(least_width_)) doubtful_lines_.erase(least_width_);
+    std::uint64_t first = UINT64_MAX;
+    for (const auto& [width, line] : doubtful_lines_) first = std::min(first, line);
+    if (!doubtful_lines_.empty()) refuse_thousands(first);
+  }
+
+  [[noreturn]] static void refuse_thousands(std::uint64_t line) {
+    throw std::invalid_argument(
+        fmt::format("line {}: a comma here may group thousands, as in 64,000. Write numbers in "
+                    "plain digits, and give the row no more fields than the header",
+                    line));
   }
 
   void add_row() {
@@ -342,7 +367,11 @@ class Parser {
   std::vector<Row> inputs_;
   bool groups_with_spaces_ = false;
   bool pads_with_zeros_ = false;
-  std::size_t usual_width_ = 0;
+  std::size_t least_width_ = SIZE_MAX;
+  /// Of the rows wider than the header: the first of each width that may group thousands, and the
+  /// widths of those that cannot.
+  std::map<std::size_t, std::uint64_t> doubtful_lines_;
+  std::set<std::size_t> plain_widths_;
   std::uint64_t total_work_us_ = 0;
   std::uint64_t total_bytes_ = 0;
   std::uint64_t total_of_lone_inputs_ = 0;  ///< A spreadsheet's sum takes any others for text.

@@ -61,11 +61,11 @@ void Dataflow::handle_task_done(BlockIndex task, Actions& actions) {
     if (is_capped(task)) {
       capped_sends_.push({part_.sends[index].priority, index, task});
     } else {
-      send_state_[index] = SendState::posted;
-      actions.sends.push_back({task, index});
+      post_or_hold({task, index}, actions);
     }
   }
   post_capped_sends(actions);
+  post_held_sends(actions);
 
   publish(task, actions);
   use(task, actions);
@@ -83,7 +83,9 @@ void Dataflow::handle_sent(Actions::Send send, Actions& actions) {
   --sends_open_;
   send_state_[send.index] = SendState::done;
   if (is_capped(send.block)) --capped_in_flight_;
+  --sends_in_flight_;
   post_capped_sends(actions);
+  post_held_sends(actions);
   use(send.block, actions);
   admit(actions);
 }
@@ -153,15 +155,33 @@ void Dataflow::post_capped_sends(Actions& actions) {
   if (window_.bulk_sends == Window::unlimited) return;
   const auto post = [&](const auto& send) {
     if (send_state_[send.index] != SendState::waiting) return;
-    send_state_[send.index] = SendState::posted;
     ++capped_in_flight_;
-    actions.sends.push_back({send.block, send.index});
+    post_or_hold({send.block, send.index}, actions);
   };
   // The send needed first always goes: those in flight may wait for receives that depend on it.
   if (const auto* const first = send_needed_first(); first != nullptr && done_[first->block])
     post(*first);
   for (; !capped_sends_.empty() && capped_in_flight_ < window_.bulk_sends; capped_sends_.pop()) {
     post(capped_sends_.top());
+  }
+}
+
+void Dataflow::post_or_hold(Actions::Send send, Actions& actions) {
+  send_state_[send.index] = SendState::posted;
+  if (held_sends_.empty() && sends_in_flight_ < window_.sends) {
+    ++sends_in_flight_;
+    actions.sends.push_back(send);
+  } else {
+    held_sends_.push({-std::int64_t{part_.sends[send.index].needed_at}, send.index, send.block});
+  }
+}
+
+void Dataflow::post_held_sends(Actions& actions) {
+  for (; !held_sends_.empty(); held_sends_.pop()) {
+    const Entry& next = held_sends_.top();
+    if (sends_in_flight_ >= window_.sends && next.index != send_needed_first()->index) return;
+    ++sends_in_flight_;
+    actions.sends.push_back({next.block, next.index});
   }
 }
 

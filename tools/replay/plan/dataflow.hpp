@@ -21,6 +21,9 @@ struct Window {
   std::uint32_t receives = 65'536;
   /// Sends over 64 KiB in flight. The rest wait by priority, except the one needed first.
   std::uint32_t bulk_sends = unlimited;
+  /// Sends of any size in flight, well within a node's limit on operations. The rest wait in the
+  /// order in which they are needed, and the one needed first always goes.
+  std::uint32_t sends = 1 << 18;
 };
 
 /// What a call to `Dataflow` asks its driver to do. Calls append, and the driver clears.
@@ -92,6 +95,8 @@ class Dataflow {
   void use(BlockIndex block, Actions& actions);
   [[nodiscard]] bool is_capped(BlockIndex block) const;
   void post_capped_sends(Actions& actions);
+  void post_or_hold(Actions::Send send, Actions& actions);
+  void post_held_sends(Actions& actions);
 
   const Part& part_;
   Window window_;
@@ -105,6 +110,7 @@ class Dataflow {
   std::priority_queue<Entry> ready_;
   std::vector<Actions::Send> sends_by_need_;  ///< The one that is needed first comes last.
   std::priority_queue<Entry> capped_sends_;
+  std::priority_queue<Entry> held_sends_;
 
   Position hurried_before_ = 0;
   BlockIndex oldest_open_ = 0;
@@ -114,6 +120,7 @@ class Dataflow {
   std::uint32_t tasks_done_ = 0;
   std::uint32_t receives_open_ = 0;
   std::uint32_t sends_open_ = 0;
+  std::uint32_t sends_in_flight_ = 0;
   std::uint32_t capped_in_flight_ = 0;
   std::uint32_t peak_in_flight_ = 0;
 };

@@ -16,6 +16,8 @@ namespace {
 constexpr double us_per_second = 1e6;
 constexpr Position unplaced = std::numeric_limits<Position>::max();
 constexpr double top_priority = 2e9;
+/// Hosts differ in their cores, but both ends of a block must choose the same way for it.
+constexpr std::uint32_t usual_cores = 32;
 
 double longest(const std::vector<double>& paths) {
   return paths.empty() ? 0 : std::ranges::max(paths);
@@ -23,9 +25,10 @@ double longest(const std::vector<double>& paths) {
 
 }  // namespace
 
-Plan::Plan(const Graph& graph, const Machine& machine)
+Plan::Plan(const Graph& graph, const Machine& machine, Planners planners)
     : graph_(graph),
       totals_{.machine = machine, .tasks = graph.size(), .edges = graph.edges()},
+      cores_for_relays_(planners == Planners::one ? machine.cores : usual_cores),
       consumers_(graph.size(), graph.size(), [&](Row row) { return graph.inputs(row); }) {
   rank_.reserve(graph.size());
   for (Row row = 0; row < graph.size(); ++row) {
@@ -118,17 +121,20 @@ void Plan::measure_loads() {
   };
   totals_.compute_seconds = busiest_seconds(&Load::work_us) / totals_.machine.cores;
   totals_.link_in_seconds = busiest_seconds(&Load::in_us);
-  choose_relayed_blocks(bytes_out);
+  choose_relayed_blocks(bytes_out, busiest_seconds(&Load::work_us));
 }
 
 /// Relays move load from the owner's link to its consumers', and cost each block a few round trips.
 /// So they pay only for the large blocks of a hub: a rank that sends well over the mean, and enough
 /// to matter beside the graph's other limits.
-void Plan::choose_relayed_blocks(const std::vector<std::uint64_t>& bytes_out) {
+void Plan::choose_relayed_blocks(const std::vector<std::uint64_t>& bytes_out,
+                                 double most_work_seconds) {
   constexpr std::uint64_t least_relayed_bytes = 128 << 10;
   constexpr std::uint64_t least_saved_bytes = 1'000'000;
   const Machine& machine = totals_.machine;
-  const double other_limits_us = totals_.lower_bound_seconds() * us_per_second;
+  Totals common = totals_;
+  common.compute_seconds = most_work_seconds / cores_for_relays_;
+  const double other_limits_us = common.lower_bound_seconds() * us_per_second;
   const auto is_hub = [&](Rank rank) {
     return bytes_out[rank] > totals_.bytes / machine.ranks * 3 / 2 &&
            (machine.link_bits_per_second == 0 ||

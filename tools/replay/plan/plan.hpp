@@ -12,8 +12,11 @@ namespace landfall::replay {
 /// A graph laid out on a machine: its order, priorities and lower bound, in linear time.
 class Plan {
  public:
+  /// Who plans a job's parts.
+  enum class Planners : std::uint8_t { one, each_host };
+
   /// `graph` must outlive the plan.
-  Plan(const Graph& graph, const Machine& machine);
+  Plan(const Graph& graph, const Machine& machine, Planners planners = Planners::one);
 
   [[nodiscard]] const Totals& totals() const { return totals_; }
   /// With the bound for links that pass `burst_bytes` at once after a rest, as shaped ones do.
@@ -30,10 +33,11 @@ class Plan {
   void order_tasks();
   void measure_paths();
   void measure_loads();
-  void choose_relayed_blocks(const std::vector<std::uint64_t>& bytes_out);
+  void choose_relayed_blocks(const std::vector<std::uint64_t>& bytes_out, double most_work_seconds);
 
   const Graph& graph_;
   Totals totals_;
+  std::uint32_t cores_for_relays_;
   std::vector<Rank> rank_;
   Consumers consumers_;
   std::vector<Position> position_;

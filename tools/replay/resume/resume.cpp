@@ -131,10 +131,11 @@ class Resumer {
     });
     attempt.conclude(history_);
     has_concluded = true;
-    // The report is out, so a keeper that is down by now is no reason to fail.
     const Error error =
         block_on([&](Callback done) { checkpoints_.finish(std::move(done)); }).error;
-    if (calls_for_next_view(error.code)) throw Exception(error.code, error.message);
+    // The report is out, and checkpoints in memory end with the job whatever the keeper says.
+    const bool is_harmless = error.code == ErrorCode::bad_checkpoint && resume_.folder.empty();
+    if (error && !is_harmless) throw Exception(error.code, error.message);
   }
 
   std::vector<Hands> deal() {

@@ -9,6 +9,9 @@
 
 namespace landfall::replay {
 
+/// As an interval, it has a run resume from a checkpoint, but take no more.
+inline constexpr auto never = std::chrono::duration<double>(1e12);
+
 struct ResumeOptions {
   /// From the end of one checkpoint to the start of the next.
   std::chrono::duration<double> interval{60};
@@ -25,8 +28,8 @@ struct ResumeOptions {
 /// ranks of the next view. The job may have fewer ranks than the graph has parts. `on_report` runs
 /// on the view's lowest rank, and a second time if that dies at the very end.
 ///
-/// It aborts the job if a block is wrong, or if a checkpoint in the folder cannot be used. It
-/// throws `Exception` if this process gets no next view.
+/// It aborts the job if a block is wrong, if `on_report` throws, or if a checkpoint in the folder
+/// cannot be used or removed. It throws `Exception` if this process gets no next view.
 void run_with_checkpoints(Part own, LandfallMessenger& messenger, Scheduler& scheduler,
                           const ReplayOptions& options, const ResumeOptions& resume);
 

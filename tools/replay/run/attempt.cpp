@@ -4,6 +4,8 @@
 
 #include <fmt/format.h>
 
+#include "common/random.hpp"
+
 namespace landfall::replay {
 namespace {
 
@@ -12,6 +14,19 @@ using std::chrono::nanoseconds;
 constexpr std::chrono::milliseconds attention_period{100};
 
 double seconds(nanoseconds time) { return std::chrono::duration<double>(time).count(); }
+
+/// Over all parts this sums to 0, if each block that one end relays is relayed at the other too.
+std::uint64_t relay_balance(const Part& part) {
+  std::uint64_t balance = 0;
+  for (BlockIndex block = 0; block < part.blocks.size(); ++block) {
+    if (part.blocks[block].is_relayed == 0) continue;
+    const std::uint64_t weight = common::mix(part.blocks[block].position) | 1;
+    balance += part.is_incoming(block)
+                   ? -weight
+                   : weight * (part.tasks[block].sends_end - part.sends_begin(block));
+  }
+  return balance;
+}
 
 }  // namespace
 
@@ -89,6 +104,11 @@ void Attempt::agree_on_graph(const Part& part) {
 }
 
 void Attempt::start(const Part& part, Resumption resumption) {
+  const auto add = [](std::uint64_t& sum, std::uint64_t more) { sum += more; };
+  if (team_.broadcast(team_.reduce(relay_balance(part), add)) != 0) {
+    throw std::invalid_argument(
+        "the parts were prepared for different numbers of cores: give all the same --cores");
+  }
   part_ = &part;
   runner_.emplace(part, options_.window, messenger_, scheduler_, *failure_, std::move(resumption));
   if (!options_.trace_path.empty()) runner_->record_spans();

@@ -1,0 +1,59 @@
+#include "bootstrap/notes.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <charconv>
+#include <cstdlib>
+#include <tuple>
+
+#include "os/descriptor.hpp"
+
+namespace landfall::bootstrap {
+namespace {
+
+// A note may be left while memory is short or the process exits, so nothing here allocates or has
+// a destructor.
+std::atomic<const char*> path = nullptr;
+std::atomic<std::uint64_t> own_life = 0;
+std::atomic<unsigned> own_sum = 0;
+
+void write_notes() {
+  if (path == nullptr) return;
+  const os::Descriptor file(::open(path, O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (!file) return;
+  // Another thread's write may be overtaken, so each goes on until it has written the latest sum.
+  for (unsigned written = ~0U; written != own_sum;) {
+    written = own_sum;
+    std::array<char, 17> text{};
+    fmt::format_to_n(text.data(), text.size(), "{}{:016x}", written, own_life.load());
+    std::ignore = ::pwrite(file.get(), text.data(), text.size(), 0);
+  }
+}
+
+}  // namespace
+
+Notes Notes::parse(std::string_view text) {
+  Notes notes;
+  if (text.empty()) return notes;
+  std::from_chars(text.begin(), text.begin() + 1, notes.sum);
+  std::from_chars(text.begin() + 1, text.end(), notes.life, 16);
+  return notes;
+}
+
+void begin_notes(std::uint64_t life, bool is_alone) {
+  path = std::getenv(notes_variable);  // NOLINT(concurrency-mt-unsafe): we never set one
+  own_life = life;
+  own_sum = 0;
+  if (!is_alone) leave_note(Note::joined);
+}
+
+void leave_note(Note note) {
+  const auto bit = static_cast<unsigned>(note);
+  if ((own_sum.fetch_or(bit) & bit) == 0) write_notes();
+}
+
+}  // namespace landfall::bootstrap

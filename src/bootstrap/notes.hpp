@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+// What a rank tells its launcher beyond its exit status. It goes into a file on the rank's own
+// host, so it needs neither the job's log nor the network. A note that cannot be written is lost.
+namespace landfall::bootstrap {
+
+/// A launcher sets it to the file's path.
+inline constexpr const char* notes_variable = "LANDFALL_NOTES";
+
+/// The file has one digit, the sum of these, and then the process's life in hexadecimal. Shell
+/// scripts read the digit.
+enum class Note : std::uint8_t {
+  joined = 1,       ///< A job of several ranks.
+  lost_a_peer = 2,  ///< An operation has failed because of another rank.
+  aborted = 4,
+};
+
+struct Notes {
+  unsigned sum = 0;
+  std::uint64_t life = 0;
+
+  static Notes parse(std::string_view text);
+  [[nodiscard]] bool has(Note note) const { return (sum & static_cast<unsigned>(note)) != 0; }
+};
+
+/// Replaces the notes of any earlier program of the rank's script.
+void begin_notes(std::uint64_t life, bool is_alone);
+void leave_note(Note note);
+
+}  // namespace landfall::bootstrap

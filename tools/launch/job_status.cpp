@@ -1,0 +1,144 @@
+#include "launch/job_status.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+#include <map>
+#include <set>
+
+#include "bootstrap/secret.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using bootstrap::Note;
+using membership::History;
+using membership::Job;
+using Cause = Ending::Cause;
+using Remedy = Ending::Remedy;
+
+/// Whether the last view that did any work began without this process.
+bool went_on_without(const Ending& ending, const Job& stage) {
+  if (stage.workers().empty()) return false;
+  const wire::Member& worker = stage.workers()[ending.rank];
+  return worker.is_vacancy() || worker.generation > ending.generation;
+}
+
+bool has_begun_a_later_stage(Rank rank, std::size_t stage, const History& log) {
+  return std::any_of(log.jobs().begin() + static_cast<std::ptrdiff_t>(stage) + 1, log.jobs().end(),
+                     [&](const Job& later) {
+                       return later.size() == log.jobs()[stage].size() &&
+                              !later.founders()[rank].is_vacancy();
+                     });
+}
+
+/// A restart is an ending of its own, which counts too.
+bool is_made_up_for(const Ending& ending, const History& log) {
+  const bool was_restarted = ending.remedy == Remedy::restarted;
+  if (!ending.stage) return was_restarted;
+  if (*ending.stage >= log.jobs().size()) return false;  // The log can no longer be read.
+  const Job& stage = log.jobs()[*ending.stage];
+  if (went_on_without(ending, stage)) return true;
+  if (stage.is_done()) return !ending.is_own_failure();
+  if (!was_restarted) return false;
+  // Without views, only a script itself knows whether it had finished a stage that it skips.
+  return stage.roster()[ending.rank].generation > ending.generation ||
+         has_begun_a_later_stage(ending.rank, *ending.stage, log) ||
+         (stage.workers().empty() && may_be_part_of_a_script(stage));
+}
+
+/// Of the failures that have ended the job. A rank closes its node before it exits, so a peer that
+/// fails because of that may well exit first.
+const Ending* first_cause(std::span<const Ending> endings) {
+  const Ending* first = nullptr;
+  for (const Ending& ending : endings) {
+    if (ending.exit.ok() || ending.remedy != Remedy::none || ending.cause == Cause::launcher)
+      continue;
+    const bool can_tell = first == nullptr || ending.notes.has(Note::joined);
+    if (can_tell && !ending.notes.has(Note::lost_a_peer)) return &ending;
+    if (first == nullptr) first = &ending;
+  }
+  return first;
+}
+
+/// A view may begin while restarts are on their way, and finish the work before they come.
+JobStatus check_size(std::span<const Ending> endings, const History& log, Rank min_ranks) {
+  std::map<std::size_t, std::set<Rank>> lost_by_stage;
+  for (const Ending& ending : endings) {
+    if (ending.exit.ok() || !ending.stage) continue;
+    const Job& stage = log.jobs()[*ending.stage];
+    if (stage.workers().empty()) continue;
+    const wire::Member& worker = stage.workers()[ending.rank];
+    if (!worker.is_vacancy() || worker.generation != ending.generation) continue;
+    std::set<Rank>& lost = lost_by_stage[*ending.stage];
+    lost.insert(ending.rank);
+    const auto remaining = std::ranges::count_if(stage.founders(), [&](const auto& founder) {
+      return !founder.is_vacancy() && !lost.contains(founder.rank);
+    });
+    if (remaining >= min_ranks) continue;
+    return {ending.exit.code,
+            fmt::format("the job ended with fewer ranks than the {} of --min-ranks", min_ranks)};
+  }
+  return {};
+}
+
+}  // namespace
+
+void Ending::locate_in(const History& log) {
+  for (std::size_t index = log.jobs().size(); index-- > 0;) {
+    if (rank >= log.jobs()[index].size()) continue;
+    stage = index;
+    generation = log.jobs()[index].roster()[rank].generation;
+    return;
+  }
+}
+
+bool Ending::is_own_failure() const {
+  return cause == Cause::exit && exit.code != 128 + SIGKILL && exit.code != 128 + SIGTERM;
+}
+
+std::string Ending::describe() const {
+  return fmt::format(
+      "rank {} {}", rank,
+      cause == Cause::retired ? "is out of the job's reach, or was retired" : exit.describe());
+}
+
+bool may_be_part_of_a_script(const Job& stage) {
+  return stage.stage() != bootstrap::hash_of_stage("") || stage.size() == 1;
+}
+
+bool is_beyond_remedy(const Ending& ending, const History& log) {
+  if (ending.exit.code == LANDFALL_EXIT_UNHEARD_FAILURE) return true;
+  if (log.abort() || ending.notes.has(Note::aborted)) return true;
+  if (!ending.stage || *ending.stage >= log.jobs().size()) return false;
+  const Job& stage = log.jobs()[*ending.stage];
+  return stage.is_done() && ending.is_own_failure() && !went_on_without(ending, stage);
+}
+
+JobStatus status_of(std::span<const Ending> endings, const History& log, const Demands& demands) {
+  if (const Ending* const first = first_cause(endings)) return {first->exit.code};
+  if (log.abort()) return {static_cast<int>(log.abort()->number)};
+  for (const Ending& ending : endings) {
+    if (ending.notes.has(Note::aborted)) return {std::max(ending.exit.code, EXIT_FAILURE)};
+  }
+  for (const Ending& ending : endings) {
+    if (!ending.exit.ok() && ending.remedy == Remedy::none) return {ending.exit.code};
+  }
+  for (const Ending& ending : endings) {
+    if (ending.exit.ok() || is_made_up_for(ending, log)) continue;
+    return {ending.exit.code,
+            fmt::format("the job never made up for the failure of rank {}, so its work may be "
+                        "missing",
+                        ending.rank)};
+  }
+  const auto has_joined = [](const Ending& ending) { return ending.notes.has(Note::joined); };
+  if (demands.must_be_joined && log.jobs().empty() && std::ranges::none_of(endings, has_joined)) {
+    return {EXIT_FAILURE,
+            "no rank has joined the job that --stage names. If a wrapper or container clears the "
+            "environment, each ran as a job of its own: have it pass on the LANDFALL_ variables"};
+  }
+  return check_size(endings, log, demands.min_ranks);
+}
+
+}  // namespace landfall::launch

@@ -1,0 +1,96 @@
+#include "launch/task_records.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <thread>
+
+#include "bootstrap/environment.hpp"
+#include "membership/log.hpp"
+
+namespace landfall::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+std::vector<Ending> recorded_failures(const fs::path& job_dir) {
+  std::vector<Ending> failures;
+  for (const fs::directory_entry& entry : fs::directory_iterator(job_dir)) {
+    if (!entry.path().filename().string().starts_with("failed-")) continue;
+    std::ifstream file(entry.path());
+    Ending ending{.remedy = Ending::Remedy::restarted};
+    std::size_t stages = 0;
+    while (file >> ending.rank >> ending.exit.code >> ending.notes.sum >> stages >>
+           ending.generation) {
+      ending.stage = stages > 0 ? std::optional(stages - 1) : std::nullopt;
+      failures.push_back(ending);
+    }
+    if (!file.eof()) throw std::runtime_error("cannot read " + entry.path().string());
+  }
+  return failures;
+}
+
+/// A spare's rank is not the number of its task, and another spare may have the rank by now.
+void locate_by_life(Ending& ending, const membership::Log& log) {
+  using Kind = membership::Entry::Kind;
+  for (std::uint64_t next = 0; ending.notes.life != 0 && next < log.length();) {
+    const std::vector<membership::Entry> entries = log.storage().read(next);
+    if (entries.empty()) return;
+    next += entries.size();
+    for (const membership::Entry& entry : entries) {
+      if (entry.kind != Kind::found && entry.kind != Kind::replace) continue;
+      const auto member = std::ranges::find(entry.members, ending.notes.life, &wire::Member::life);
+      if (member == entry.members.end()) continue;
+      ending.rank = member->rank;
+      ending.generation = member->generation;
+      ending.stage =
+          std::ranges::find(log.jobs(), member->run, &membership::Job::run) - log.jobs().begin();
+      return;
+    }
+  }
+}
+
+}  // namespace
+
+bool record_failure(const fs::path& job_dir, Rank task, int status, const std::string& notes) {
+  membership::Log log(membership::storage_in_folder(job_dir));
+  log.refresh();
+  Ending ending{.rank = task, .exit = {status}, .notes = bootstrap::Notes::parse(notes)};
+  ending.locate_in(log);
+  locate_by_life(ending, log);
+  const fs::path path = job_dir / fmt::format("failed-{}", task);
+  std::ofstream file(path, std::ios::app);
+  file << fmt::format("{} {} {} {} {}\n", ending.rank, status, ending.notes.sum,
+                      ending.stage ? *ending.stage + 1 : 0, ending.generation);
+  file.close();
+  if (!file) throw std::runtime_error("cannot write " + path.string());
+  return !is_beyond_remedy(ending, log);
+}
+
+JobStatus status_of_tasks(const fs::path& job_dir, int step_status) {
+  std::vector<Ending> failures = recorded_failures(job_dir);
+  if (failures.empty() && step_status == 0) return {};
+  membership::Log log(membership::storage_in_folder(job_dir));
+  log.refresh();
+  if (step_status == 0) return status_of(failures, log);
+  return {log.abort() ? static_cast<int>(log.abort()->number) : step_status};
+}
+
+void await_tasks_of_ranks(const fs::path& job_dir) {
+  membership::Log log(membership::storage_in_folder(job_dir));
+  const auto have_all_ended = [&] {
+    log.refresh();
+    if (log.jobs().empty()) return false;
+    membership::Roster ranks = log.jobs().back().roster();
+    std::erase_if(ranks, std::mem_fn(&wire::Member::is_vacancy));
+    return !ranks.empty() && std::ranges::all_of(ranks, [&](const wire::Member& member) {
+      return exists(job_dir / fmt::format("ended-{:016x}", member.life));
+    });
+  };
+  while (!have_all_ended()) std::this_thread::sleep_for(1s);
+  std::this_thread::sleep_for(bootstrap::peer_timeout_from_environment() + 10s);
+}
+
+}  // namespace landfall::launch

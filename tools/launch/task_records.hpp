@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "launch/job_status.hpp"
+
+// Under Slurm no process sees every task end, so the tasks leave files in the job folder:
+// `failed-TASK` has a line for each failure, and `ended-LIFE` says that the task of the process
+// with that life has ended for good.
+namespace landfall::launch {
+
+/// `notes` is the text of the process's notes. Returns whether a restart may make up for it.
+bool record_failure(const std::filesystem::path& job_dir, Rank task, int status,
+                    const std::string& notes);
+
+/// `step_status` is that of srun, which knows only how each task's last process has ended.
+JobStatus status_of_tasks(const std::filesystem::path& job_dir, int step_status);
+
+/// Returns once only the tasks of spares and of retired processes can be left, and the spares have
+/// had time to exit.
+void await_tasks_of_ranks(const std::filesystem::path& job_dir);
+
+}  // namespace landfall::launch
