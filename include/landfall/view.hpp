@@ -61,8 +61,8 @@ class LANDFALL_API View {
   [[nodiscard]] const std::optional<Commit>& committed() const;
   /// Enters `commit` in the job's log, so that later views start from it. Call it once all have
   /// saved their data. Within a view, a number that is not above the last one succeeds and changes
-  /// nothing, so any number of members may call it. Each on which it succeeds keeps the entry, for
-  /// a keeper that loses its log.
+  /// nothing, so any number of members may call it. It succeeds once the entry would outlive the
+  /// keeper, for which a keeper that runs by itself waits until every member has a copy.
   ///
   /// Fails with `revoked` if the log has ended this view or one of its members first. After any
   /// other failure the outcome is unknown, until the next view's `committed` tells.

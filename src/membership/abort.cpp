@@ -1,5 +1,7 @@
 #include "membership/abort.hpp"
 
+#include <algorithm>
+
 #include "bootstrap/failure.hpp"
 #include "bootstrap/join/joiner.hpp"
 #include "membership/roll_call.hpp"
@@ -37,8 +39,13 @@ void call_to_abort(bootstrap::RpcLoop& rpc, const wire::Member& caller,
 }
 
 void call_to_abort(bootstrap::RpcLoop& rpc, const History& log) {
-  for (const Job& job : log.newest_jobs())
-    call_to_abort(rpc, {.run = job.run()}, job.places(), static_cast<int>(log.abort()->number));
+  const Entry& abort = log.abort().value();
+  for (const Job& job : log.newest_jobs()) {
+    // In the caller's name, so that ranks which know it to be retired can ignore it.
+    const auto caller = std::ranges::find(abort.members, job.run(), &wire::Member::run);
+    call_to_abort(rpc, caller != abort.members.end() ? *caller : wire::Member{.run = job.run()},
+                  job.places(), static_cast<int>(abort.number));
+  }
 }
 
 void refuse_if_aborted(const History& log) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "bootstrap/rpc/rpc_loop.hpp"
@@ -8,16 +9,18 @@
 namespace landfall::membership {
 
 /// Tells a few ranks of a job which processes the log has ended. Their heartbeats tell the rest.
-/// Of an abort it tells all.
-///
-/// That only makes errors prompt. Nothing that is promised depends on its getting through.
+/// It goes on until one has answered. Of an abort it tells all.
 class Announcer {
  public:
   /// Both must outlive this object, which must outlive its calls.
-  Announcer(const Log& log, bootstrap::RpcLoop& rpc) : log_(log), rpc_(rpc) {}
+  /// News of a job is held back while `may_announce` says no.
+  Announcer(const Log& log, bootstrap::RpcLoop& rpc, std::function<bool(const Job&)> may_announce)
+      : log_(log), rpc_(rpc), may_announce_(std::move(may_announce)) {}
 
-  /// Makes the calls that are due. Returns whether some news has yet to get through.
-  bool take_turn();
+  /// Makes the calls that are due.
+  void take_turn();
+  /// Whether the news of that job has got through, or no rank is left to hear it.
+  [[nodiscard]] bool has_told(const Job& job) const;
 
  private:
   struct Progress {
@@ -31,6 +34,7 @@ class Announcer {
 
   const Log& log_;
   bootstrap::RpcLoop& rpc_;
+  std::function<bool(const Job&)> may_announce_;
   std::map<wire::Run, Progress> progress_;
   bool has_aborted_ = false;
 };

@@ -1,10 +1,18 @@
 #include "membership/arbiter.hpp"
 
 #include <algorithm>
+#include <tuple>
 
 namespace landfall::membership {
+namespace {
 
 using namespace std::chrono_literals;
+
+bool is_waiting(const wire::ViewReport& report) {
+  return report.is_ready || report.is_settling || report.commit;
+}
+
+}  // namespace
 
 Clock::duration busy_report_period(Rank job_size) {
   return std::max<Clock::duration>(20ms, job_size * 500us);
@@ -24,23 +32,24 @@ const Arbiter::Reporter* Arbiter::reporter_of(Rank rank) const {
   return job_.is_held(rank) && reporter.life == job_.roster()[rank].life ? &reporter : nullptr;
 }
 
-/// One witness would show that the log was whole when that keeper ended. It takes most of them to
-/// show that no other keeper has inherited it since.
-bool Arbiter::is_vouched_for() const {
-  bool have_all_reported = true;
-  std::map<std::uint64_t, std::uint64_t> witnesses;
-  for (const wire::Member& holder : job_.holders()) {
-    const Reporter* const reporter = reporter_of(holder.rank);
-    have_all_reported = have_all_reported && reporter != nullptr;
-    if (reporter == nullptr) continue;
-    const wire::Legacy& legacy = reporter->report.legacy;
-    if (legacy.heir != 0 && 2 * ++witnesses[legacy.digest] > legacy.holders) return true;
+Clock::duration Arbiter::longest_peer_timeout() const {
+  std::uint32_t longest_ms = 0;
+  for (Rank rank = 0; rank < job_.size(); ++rank) {
+    if (const Reporter* const reporter = reporter_of(rank))
+      longest_ms = std::max(longest_ms, reporter->report.peer_timeout_ms);
   }
-  return have_all_reported;
+  return longest_ms * 1ms;
 }
 
+/// On a long path, a rank may spend the time of two calls between one report and the next.
 bool Arbiter::is_heard(Rank rank, Clock::time_point now) const {
-  return reporter_of(rank) != nullptr && now - reporters_[rank].heard_at < patience();
+  const Clock::duration allowance = patience() + reporters_[rank].report.call_ms * 2ms;
+  return reporter_of(rank) != nullptr && now - reporters_[rank].heard_at < allowance;
+}
+
+bool Arbiter::runs(Rank rank, Clock::time_point now) const {
+  const auto answer = answered_at_.find(job_.roster()[rank].life);
+  return is_heard(rank, now) || (answer != answered_at_.end() && now - answer->second < patience());
 }
 
 bool Arbiter::hears_half(Clock::time_point now) const {
@@ -52,7 +61,7 @@ bool Arbiter::hears_half(Clock::time_point now) const {
 }
 
 bool Arbiter::still_means(const wire::ViewReport& report, Rank rank) const {
-  return rank < job_.size() && job_.is_held(rank) && job_.changed_at(rank) <= report.changes;
+  return job_.is_held_since(rank, report.changes);
 }
 
 Entry Arbiter::entry_for_job(Entry::Kind kind, std::uint64_t number) const {
@@ -63,7 +72,7 @@ void Arbiter::take(const wire::Member& sender, wire::ViewReport report, Clock::t
   if (sender.rank >= job_.size() || job_.roster()[sender.rank].life != sender.life) return;
   Reporter& reporter = reporters_[sender.rank];
   // After a silence, which may have been the keeper's own, the others must have time to speak too.
-  if (!is_heard(sender.rank, now)) reporter = {};
+  if (!is_heard(sender.rank, now)) reporter = {.heard_since = now};
   std::map<Rank, Clock::time_point> lost_since;
   for (const Rank rank : report.unreachable) {
     const auto earlier = reporter.lost_since.find(rank);
@@ -71,15 +80,14 @@ void Arbiter::take(const wire::Member& sender, wire::ViewReport report, Clock::t
     lost_since.emplace_hint(lost_since.end(), rank, goes_on ? earlier->second : now);
   }
   if (report.is_over) ended_view_ = std::max(ended_view_, report.view);
-  const Clock::time_point ready_since = reporter.report.is_ready ? reporter.ready_since : now;
-  reporter = {sender.life, now, std::move(report), std::move(lost_since), ready_since};
+  const Clock::time_point waits_since = is_waiting(reporter.report) ? reporter.waits_since : now;
+  reporter = {sender.life,           now,         std::move(report),
+              std::move(lost_since), waits_since, reporter.heard_since};
 }
 
 std::optional<Entry> Arbiter::decide(Clock::time_point now, Clock::duration replacement_time) {
-  is_sure_ = is_sure_ || is_vouched_for();
-  if (!is_sure_) return std::nullopt;
-  if (auto entry = commit()) return entry;
   if (auto entry = finish_the_closed()) return entry;
+  if (auto entry = commit()) return entry;
   if (auto entry = retire_the_crashed()) return entry;
   if (auto entry = retire_for_gaps(now)) return entry;
   if (auto entry = retire_the_unheard(now)) return entry;
@@ -126,21 +134,38 @@ std::optional<Entry> Arbiter::retire_the_crashed() {
 std::vector<Arbiter::Gap> Arbiter::gaps(Clock::time_point now) const {
   // A few that have lost the many may be the ones that are cut off, and only the first to notice.
   const Clock::duration wait = hears_half(now) ? patience() : 2 * patience();
+  const Clock::duration longest_timeout = longest_peer_timeout();
 
   std::vector<Gap> gaps;
   for (Rank from = 0; from < job_.size(); ++from) {
     if (!is_heard(from, now)) continue;
     const Reporter& reporter = reporters_[from];
-    for (const auto& [to, since] : reporter.lost_since) {
-      if (still_means(reporter.report, to))
-        gaps.push_back({from, to, reporter.heard_at - since >= wait});
+    const Clock::duration head_start = longest_timeout - reporter.report.peer_timeout_ms * 1ms;
+    for (auto [to, since] : reporter.lost_since) {
+      if (!still_means(reporter.report, to)) continue;
+      // Of two that run, either may have to go. So ranks with a longer timeout get time to notice,
+      // and one that has only just come back gets time to be found.
+      if (is_heard(to, now)) since = std::max(since + head_start, reporters_[to].heard_since);
+      gaps.push_back({from, to, reporter.heard_at - since >= wait});
     }
   }
   return gaps;
 }
 
-/// A process that the keeper does not hear could join no view, so those go first. Of the rest it
-/// is the one with the most gaps, until no gap that has lasted is left.
+std::vector<wire::Member> Arbiter::doubts(Clock::time_point now) const {
+  std::vector<bool> is_doubted(job_.size());
+  std::vector<wire::Member> doubts;
+  for (const Gap& gap : gaps(now)) {
+    // Early enough for the answer to be in before the silence counts.
+    if (is_doubted[gap.to] || is_heard(gap.to, now + patience() / 2)) continue;
+    is_doubted[gap.to] = true;
+    doubts.push_back(job_.roster()[gap.to]);
+  }
+  return doubts;
+}
+
+/// A process that the keeper cannot reach either could join no view, so those go first. Of the rest
+/// it is the one with the most gaps, until no gap that has lasted is left.
 std::optional<Entry> Arbiter::retire_for_gaps(Clock::time_point now) const {
   std::vector<Gap> open = gaps(now);
   Entry entry{Entry::Kind::retire};
@@ -150,12 +175,12 @@ std::optional<Entry> Arbiter::retire_for_gaps(Clock::time_point now) const {
     is_retired[rank] = true;
   };
   for (const Gap& gap : open) {
-    if (gap.has_lasted && !is_heard(gap.to, now)) retire(gap.to);
+    if (gap.has_lasted && !runs(gap.to, now)) retire(gap.to);
   }
   for (;;) {
     // A gap to a silent process is none of its reporter's fault, even before it has lasted.
     std::erase_if(open, [&](const Gap& gap) {
-      return is_retired[gap.from] || is_retired[gap.to] || !is_heard(gap.to, now);
+      return is_retired[gap.from] || is_retired[gap.to] || !runs(gap.to, now);
     });
     if (std::ranges::none_of(open, &Gap::has_lasted)) break;
     std::vector<unsigned> counts(job_.size());
@@ -163,45 +188,49 @@ std::optional<Entry> Arbiter::retire_for_gaps(Clock::time_point now) const {
       ++counts[gap.from];
       ++counts[gap.to];
     }
-    std::pair<unsigned, Rank> worst{};
+    const auto case_against = [&](Rank rank) {
+      return std::tuple(counts[rank], !is_heard(rank, now), rank);
+    };
+    decltype(case_against(0)) worst{};
     for (const Gap& gap : open) {
-      if (gap.has_lasted)
-        worst = std::max({worst, {counts[gap.from], gap.from}, {counts[gap.to], gap.to}});
+      if (gap.has_lasted) worst = std::max({worst, case_against(gap.from), case_against(gap.to)});
     }
-    retire(worst.second);
+    retire(std::get<2>(worst));
   }
   return entry.members.empty() ? std::nullopt : std::optional(entry);
 }
 
 /// One that has lost only the keeper would keep the others waiting for good. By now its own request
-/// has failed. One that has never reported may just not have asked yet.
-std::optional<Entry> Arbiter::retire_the_unheard(Clock::time_point now) const {
+/// has failed. One that has had no view and has never reported may just not have asked yet.
+std::optional<Entry> Arbiter::retire_the_unheard(Clock::time_point now) {
   Clock::time_point awaited_since = now;
   for (Rank rank = 0; rank < job_.size(); ++rank) {
-    if (is_heard(rank, now) && reporters_[rank].report.is_ready)
-      awaited_since = std::min(awaited_since, reporters_[rank].ready_since);
+    if (is_heard(rank, now) && is_waiting(reporters_[rank].report))
+      awaited_since = std::min(awaited_since, reporters_[rank].waits_since);
   }
+  const Clock::duration limit =
+      2 * longest_peer_timeout() + idle_report_period(job_.size()) + patience();
   Entry entry{Entry::Kind::retire};
-  for (Rank rank = 0; rank < job_.size(); ++rank) {
-    const Reporter* const reporter = reporter_of(rank);
-    if (reporter == nullptr || reporter->report.peer_timeout_ms == 0) continue;
-    const Clock::duration limit =
-        reporter->report.peer_timeout_ms * 2ms + idle_report_period(job_.size()) + patience();
-    if (now - std::max(awaited_since, reporter->heard_at) > limit)
-      entry.members.push_back(job_.roster()[rank]);
+  for (const wire::Member& holder : now - awaited_since > limit ? job_.holders() : Roster{}) {
+    const Reporter* const reporter = reporter_of(holder.rank);
+    if (reporter != nullptr ? now - reporter->heard_at > limit : job_.is_in_view(holder))
+      entry.members.push_back(holder);
   }
-  return entry.members.empty() || !hears_half(now) ? std::nullopt : std::optional(entry);
+  is_stuck_ = !entry.members.empty() && !hears_half(now);
+  return entry.members.empty() || is_stuck_ ? std::nullopt : std::optional(entry);
 }
 
 /// Otherwise the job would shrink, only to grow again a moment later.
 bool Arbiter::expects_a_replacement(Clock::time_point now, Clock::duration replacement_time) {
   if (job_.is_done()) return false;
+  const auto vacant = std::ranges::count_if(job_.roster(), &wire::Member::is_vacancy);
+  const bool is_too_small = job_.size() - vacant < min_ranks_;
   bool is_expected = false;
   for (Rank rank = 0; rank < job_.size(); ++rank) {
     if (!job_.is_open(rank)) continue;
     Vacancy& vacancy = vacancies_[rank];
     if (vacancy.change != job_.changed_at(rank)) vacancy = {job_.changed_at(rank), now};
-    is_expected = is_expected || now - vacancy.since < replacement_time;
+    is_expected = is_expected || is_too_small || now - vacancy.since < replacement_time;
   }
   return is_expected;
 }
@@ -221,15 +250,13 @@ bool Arbiter::are_all_ready(Clock::time_point now) const {
 /// Once all are ready, so that every report is in, and is about the present holders.
 std::optional<Entry> Arbiter::retire_for_breaks(Clock::time_point now) {
   std::vector<Suspicion::Break> breaks;
-  std::uint32_t peer_timeout_ms = 0;
   for (Rank from = 0; from < job_.size(); ++from) {
     if (!job_.is_held(from)) continue;
-    peer_timeout_ms = std::max(peer_timeout_ms, reporters_[from].report.peer_timeout_ms);
     for (const Rank to : reporters_[from].report.broken) {
       if (still_means(reporters_[from].report, to)) breaks.push_back({from, to});
     }
   }
-  Entry entry{Entry::Kind::retire, suspicion_.judge(job_, breaks, now, peer_timeout_ms * 500us)};
+  Entry entry{Entry::Kind::retire, suspicion_.judge(job_, breaks, now, longest_peer_timeout() / 2)};
   return entry.members.empty() ? std::nullopt : std::optional(entry);
 }
 

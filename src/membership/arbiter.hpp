@@ -20,20 +20,27 @@ Clock::duration idle_report_period(Rank job_size);
 /// begins. It makes no calls and reads no clock. tests/model/views.pml checks its rules.
 class Arbiter {
  public:
-  /// `job` must outlive this object. A keeper that did not see it founded cannot tell its log from
-  /// an old copy, and decides nothing until each process in it has reported, or most have seen
-  /// its predecessor end with no more than that log.
-  Arbiter(const Job& job, bool saw_founding) : job_(job), is_sure_(saw_founding) {}
+  /// `job` must outlive this object. No view begins with under `min_ranks` ranks, those that have
+  /// closed included, while a retired one may yet be replaced.
+  explicit Arbiter(const Job& job, Rank min_ranks = 0) : job_(job), min_ranks_(min_ranks) {}
 
-  /// `sender` has shown that its copy of the log is a beginning of the keeper's. So is the log of
-  /// the report's legacy, if it has an heir.
+  /// `sender` is pledged to this keeper, and its copy of the log is a beginning of the keeper's.
   void take(const wire::Member& sender, wire::ViewReport report, Clock::time_point now);
   void note_crash(const wire::Member& process) { crashed_.push_back(process); }
   /// The entry that is due, for the job as it is now. A view waits for the replacement of a rank
   /// until `replacement_time` after its retirement.
   std::optional<Entry> decide(Clock::time_point now, Clock::duration replacement_time);
 
-  [[nodiscard]] bool is_sure() const { return is_sure_; }
+  /// Processes that some rank cannot reach, and that have not reported lately. They may have had
+  /// no cause to, so the keeper should call them.
+  [[nodiscard]] std::vector<wire::Member> doubts(Clock::time_point now) const;
+  /// One of them has answered as a running rank.
+  void note_answer(const wire::Member& process, Clock::time_point now) {
+    answered_at_[process.life] = now;
+  }
+
+  /// Whether ranks wait for others that the keeper does not hear, and that are too many to retire.
+  [[nodiscard]] bool is_stuck() const { return is_stuck_; }
   /// Whether the newest view has ended somewhere, so that it must end everywhere.
   [[nodiscard]] bool is_view_over() const {
     return !job_.is_view_whole() || ended_view_ >= job_.view().number;
@@ -46,7 +53,8 @@ class Arbiter {
     Clock::time_point heard_at{};
     wire::ViewReport report{};
     std::map<Rank, Clock::time_point> lost_since{};
-    Clock::time_point ready_since{};
+    Clock::time_point waits_since{};
+    Clock::time_point heard_since{};
   };
 
   /// Two processes, of which the first has no route to the second.
@@ -63,12 +71,14 @@ class Arbiter {
 
   /// Null unless the process that holds the rank has reported.
   [[nodiscard]] const Reporter* reporter_of(Rank rank) const;
-  [[nodiscard]] bool is_vouched_for() const;
   [[nodiscard]] bool is_heard(Rank rank, Clock::time_point now) const;
+  /// Or it has answered the keeper's call.
+  [[nodiscard]] bool runs(Rank rank, Clock::time_point now) const;
   [[nodiscard]] bool hears_half(Clock::time_point now) const;
   /// Whether `rank` means the same process in that report as it does now.
   [[nodiscard]] bool still_means(const wire::ViewReport& report, Rank rank) const;
   [[nodiscard]] Clock::duration patience() const;
+  [[nodiscard]] Clock::duration longest_peer_timeout() const;
   [[nodiscard]] Entry entry_for_job(Entry::Kind kind, std::uint64_t number) const;
 
   [[nodiscard]] std::optional<Entry> commit() const;
@@ -76,17 +86,19 @@ class Arbiter {
   std::optional<Entry> retire_the_crashed();
   [[nodiscard]] std::vector<Gap> gaps(Clock::time_point now) const;
   [[nodiscard]] std::optional<Entry> retire_for_gaps(Clock::time_point now) const;
-  [[nodiscard]] std::optional<Entry> retire_the_unheard(Clock::time_point now) const;
+  std::optional<Entry> retire_the_unheard(Clock::time_point now);
   bool expects_a_replacement(Clock::time_point now, Clock::duration replacement_time);
   [[nodiscard]] bool are_all_ready(Clock::time_point now) const;
   std::optional<Entry> retire_for_breaks(Clock::time_point now);
 
   const Job& job_;
-  bool is_sure_;
+  Rank min_ranks_;
+  bool is_stuck_ = false;
   std::uint64_t ended_view_ = 0;
   std::vector<Reporter> reporters_{job_.size()};
   std::map<Rank, Vacancy> vacancies_;
   std::vector<wire::Member> crashed_;
+  std::map<std::uint64_t, Clock::time_point> answered_at_;  ///< By life.
   Suspicion suspicion_;
 };
 

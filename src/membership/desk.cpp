@@ -9,31 +9,54 @@ namespace landfall::membership {
 namespace {
 
 using namespace std::chrono_literals;
+using Origin = Mandate::Origin;
 
 /// A waiting spare calls several times in this time, and needs far less to take a rank.
 constexpr auto time_for_a_spare = 1s;
+/// Other ranks are asked for the same entries only after this time.
+constexpr auto time_for_a_delivery = 500ms;
 
 }  // namespace
 
-Desk::Desk(std::shared_ptr<Storage> storage, std::uint64_t identity,
-           Clock::duration replacement_time)
-    : log_(std::move(storage)), identity_(identity), replacement_time_(replacement_time) {
+Desk::Desk(std::shared_ptr<Storage> storage, std::uint64_t identity, DeskSettings settings)
+    : log_(std::move(storage)), identity_(identity), settings_(std::move(settings)) {
   log_.refresh();
-  inherited_jobs_ = log_.jobs().size();
 }
 
-Arbiter* Desk::arbiter_for(const wire::Greeting& greeting, Clock::time_point now) {
-  const wire::Run& run = greeting.sender.run;
-  if (greeting.session > log_.length() || log_.find(run) == nullptr) log_.refresh();
+template <typename Step>
+auto Desk::watching(const Mandate& mandate, Step step) {
+  const wire::KeepersWord before = mandate.word();
+  auto result = step();
+  if (mandate.word() != before) ++turns_of_events_;
+  return result;
+}
+
+Desk::Seat* Desk::seat_for(const wire::Run& run, Origin origin) {
   const Job* const job = log_.find(run);
-  if (job == nullptr || !log_.begins_with(greeting.session, greeting.target_life)) return nullptr;
-  if (const auto known = arbiters_.find(run); known != arbiters_.end()) return &known->second;
-  const auto inherited = log_.jobs().begin() + static_cast<std::ptrdiff_t>(inherited_jobs_);
-  const bool saw_founding =
-      std::ranges::find(log_.jobs().begin(), inherited, run, &Job::run) == inherited;
-  // The spares of an earlier keeper need a moment to find this one.
-  if (!saw_founding) has_spares_until_ = now + time_for_a_spare;
-  return &arbiters_.try_emplace(run, *job, saw_founding).first->second;
+  if (job == nullptr) return nullptr;
+  if (const auto known = seats_.find(run); known != seats_.end()) {
+    if (&known->second.arbiter.job() == job) return &known->second;
+    seats_.erase(known);
+  }
+  if (settings_.is_launchers) origin = Origin::launcher;
+  Seat seat{{*job, identity_, origin, settings_.is_own}, Arbiter(*job, settings_.min_ranks)};
+  return &seats_.try_emplace(run, std::move(seat)).first->second;
+}
+
+Desk::Seat* Desk::seat_for(const wire::Greeting& report) {
+  const auto agrees = [&] {
+    const Job* const job = log_.find(report.sender.run);
+    return job != nullptr && job->transcript().begins_with(report.session, report.target_life);
+  };
+  return agrees() || (log_.refresh() && agrees()) ? seat_for(report.sender.run) : nullptr;
+}
+
+bool Desk::continues_log(const wire::Greeting& restore) {
+  log_.refresh();
+  const Job* const job = log_.find(restore.sender.run);
+  if (job == nullptr) return restore.session == 0;
+  return job->transcript().length() == restore.session &&
+         job->transcript().begins_with(restore.session, restore.target_life);
 }
 
 wire::Letter Desk::answer(const wire::Greeting& greeting, Clock::time_point now) {
@@ -43,39 +66,57 @@ wire::Letter Desk::answer(const wire::Greeting& greeting, Clock::time_point now)
   const Request request{greeting.is_retry};
   if (greeting.purpose != wire::Purpose::log) {
     answer.greeting.verdict = wire::Verdict::wrong_peer;
-    return answer;
+  } else if (request == Request::report || request == Request::restore) {
+    answer_rank(greeting, answer, now);
+  } else if (request == Request::read || request == Request::wait) {
+    if (request == Request::wait) has_spares_until_ = now + time_for_a_spare;
+    for (const Entry& entry : log_.storage().read(greeting.session)) answer.report += encode(entry);
+    if (!answer.report.empty()) log_.refresh();
   }
-  if (request == Request::stay) return answer;
-  if (request != Request::report && request != Request::restore && is_catching_up(now)) {
-    answer.greeting.verdict = wire::Verdict::busy;
-    return answer;
-  }
-  if (request == Request::offer || request == Request::restore) return answer;
-  if (request == Request::wait) has_spares_until_ = now + time_for_a_spare;
-  if (request == Request::report) {
-    const Arbiter* const arbiter = arbiter_for(greeting, now);
-    if (arbiter == nullptr) {
-      answer.greeting.verdict = wire::Verdict::lost;
-      answer.greeting.session = log_.length();
-      answer.greeting.target_life = log_.digest(log_.length());
-      return answer;
-    }
-    if (arbiter->is_view_over())
-      answer.greeting.session = log_.find(greeting.sender.run)->view().number;
-    answer.greeting.is_retry = arbiter->is_sure() ? 0 : 1;
-    if (greeting.session == log_.length()) return answer;
-  }
-  for (const Entry& entry : log_.storage().read(greeting.session)) answer.report += encode(entry);
-  if (!answer.report.empty()) log_.refresh();
   return answer;
 }
 
-wire::Letter Desk::notice() const {
-  wire::Letter notice = make_request(Request::notice, log_.length(), log_.digest(log_.length()));
+void Desk::answer_rank(const wire::Greeting& greeting, wire::Letter& answer,
+                       Clock::time_point now) {
+  if (Request{greeting.is_retry} == Request::restore) {
+    Delivery& delivery = deliveries_[greeting.sender.run];
+    if (continues_log(greeting) && (delivery.index != greeting.session || now >= delivery.due)) {
+      delivery = {greeting.session, now + time_for_a_delivery};
+      return;
+    }
+  } else if (const Seat* const seat = seat_for(greeting)) {
+    const Job& job = seat->arbiter.job();
+    if (seat->arbiter.is_view_over()) answer.greeting.session = job.view().number;
+    wire::KeepersWord word = seat->mandate.word();
+    if (seat->mandate.is_sure() && seat->arbiter.is_stuck())
+      word.standing = wire::KeepersWord::Standing::cut_off;
+    if (log_.abort()) word.abort_status = static_cast<std::uint32_t>(log_.abort()->number);
+    wire::append(answer.report, wire::bytes_of(word));
+    answer.report += job.transcript().bytes_from(greeting.session);
+    return;
+  }
+  answer.greeting.verdict = wire::Verdict::lost;
+  if (const Seat* const seat = seat_for(greeting.sender.run)) {
+    const Transcript& own = seat->arbiter.job().transcript();
+    answer.greeting.session = own.length();
+    answer.greeting.target_life = own.digest(own.length());
+    wire::append(answer.report, wire::bytes_of(seat->mandate.word()));
+  }
+}
+
+wire::Letter Desk::notice(const wire::Run& run) const {
+  wire::Letter notice = make_request(Request::notice, 0);
   notice.greeting.sender.life = identity_;
-  Rank& holders = notice.greeting.job_size;
-  for (const Job& job : log_.newest_jobs())
-    holders = std::max(holders, static_cast<Rank>(job.holders().size()));
+  notice.greeting.verdict = wire::Verdict::not_yet;
+  const auto seat = seats_.find(run);
+  if (seat == seats_.end() || !seat->second.mandate.was_sure()) return notice;
+  notice.greeting.verdict = wire::Verdict::lost;
+  if (!seat->second.mandate.is_sure()) return notice;
+  const Job& job = seat->second.arbiter.job();
+  notice.greeting.verdict = wire::Verdict::accepted;
+  notice.greeting.session = seat->second.mandate.binding_length();
+  notice.greeting.target_life = job.transcript().digest(notice.greeting.session);
+  notice.greeting.job_size = static_cast<Rank>(job.holders().size());
   return notice;
 }
 
@@ -84,67 +125,118 @@ void Desk::take(const wire::Letter& call, Clock::time_point now) {
   if (greeting.purpose != wire::Purpose::log) return;
   const Request request{greeting.is_retry};
   // What was meant for an earlier keeper was decided on that one's log.
-  if (request == Request::offer && greeting.target_life == identity_ && !is_catching_up(now)) {
+  if (request == Request::offer && greeting.target_life == identity_) {
     for (const Entry& entry : decode(call.report, "a rank's call"))
-      log_.storage().offer(greeting.session, entry);
+      take_offer(greeting.session, entry, now);
+  } else if (request == Request::declare_dead) {
+    log_.refresh();
+    for (const wire::Member& process : call.enclosed<wire::Member>()) note_death(process, true);
   } else if (request == Request::restore) {
-    restore(call, now);
+    restore(call);
   } else if (request == Request::report) {
-    Arbiter* const arbiter = arbiter_for(greeting, now);
+    Seat* const seat = seat_for(greeting);
     auto report = wire::decode_view_report(call.report);
-    if (arbiter == nullptr || !report) return;
-    if (wire::Legacy& legacy = report->legacy;
-        legacy.heir != identity_ || !log_.begins_with(legacy.length, legacy.digest)) {
-      legacy = {};
-    }
-    arbiter->take(greeting.sender, std::move(*report), now);
+    if (seat == nullptr || !report || !seat->arbiter.job().holds(greeting.sender)) return;
+    // The spares of an earlier keeper need a moment to find this one.
+    if (!seat->mandate.is_sure()) has_spares_until_ = now + time_for_a_spare;
+    const bool is_pledge = watching(seat->mandate, [&] {
+      return seat->mandate.take(greeting.sender, greeting.session, *report, now);
+    });
+    if (is_pledge) seat->arbiter.take(greeting.sender, std::move(*report), now);
   }
 }
 
-/// That rank's copy may be old too, so every rank must vouch for the result.
-void Desk::restore(const wire::Letter& call, Clock::time_point now) {
+/// Others write to a job folder too, so it may fail.
+bool Desk::store(const Entry& entry) {
+  const std::uint64_t index = log_.length();
+  log_.storage().offer(index, entry);
+  const std::vector<Entry> stored = log_.storage().read(index);
+  if (stored.empty() || encode(stored.front()) != encode(entry)) return false;
+  log_.apply(entry);
+  return true;
+}
+
+void Desk::take_offer(std::uint64_t index, const Entry& entry, Clock::time_point now) {
   log_.refresh();
-  if (log_.length() != call.greeting.session ||
-      log_.digest(log_.length()) != call.greeting.target_life) {
+  if (index != log_.length()) return;
+  if (entry.kind == Entry::Kind::found) {
+    const bool is_new = !entry.members.empty() && log_.find(entry.members[0].run) == nullptr;
+    if (store(entry) && is_new) seat_for(entry.members[0].run, Origin::founding);
     return;
   }
-  for (const Entry& entry : decode(call.report, "a rank's call")) {
-    const std::uint64_t index = log_.length();
-    log_.storage().offer(index, entry);
-    const std::vector<Entry> stored = log_.storage().read(index);
-    // Others write to a job folder too.
-    if (stored.empty() || encode(stored.front()) != encode(entry)) break;
-    log_.apply(entry);
+  std::set<wire::Run> runs;
+  for (const wire::Member& member : entry.members) {
+    // An operator's abort is right on any log.
+    if (entry.kind != Entry::Kind::abort || !member.is_vacancy()) runs.insert(member.run);
   }
-  arbiters_.clear();
-  inherited_jobs_ = log_.jobs().size();
-  if (log_.jobs().empty()) return;
-  catching_up_until_ =
-      now + idle_report_period(log_.jobs().back().size()) + bootstrap::call_timeout;
+  const auto is_admitted = [&](const wire::Run& run) {
+    Seat* const seat = seat_for(run);
+    if (seat == nullptr) return settings_.is_launchers;
+    const bool has_waited =
+        now - serves_since_.value_or(now) >
+        idle_report_period(seat->arbiter.job().size()) + bootstrap::call_timeout;
+    return watching(seat->mandate, [&] { return seat->mandate.admit(entry, has_waited, now); });
+  };
+  if (std::ranges::all_of(runs, is_admitted)) store(entry);
 }
 
-/// Until every running rank has had time to report. An entry that was added meanwhile could take
-/// the index of one that such a rank knows, and the keeper could then never have its report.
-bool Desk::is_catching_up(Clock::time_point now) const {
-  if (now >= catching_up_until_) return false;
-  const auto newest = arbiters_.find(log_.jobs().back().run());
-  return newest == arbiters_.end() || !newest->second.is_sure();
+void Desk::restore(const wire::Letter& call) {
+  if (!continues_log(call.greeting)) return;
+  for (const Entry& entry : decode(call.report, "a rank's call")) {
+    // A name is used once.
+    if (entry.kind == Entry::Kind::found && log_.job_of(entry.number) != nullptr) return;
+    if (!store(entry)) break;
+  }
+  if (Seat* const seat = seat_for(call.greeting.sender.run)) seat->mandate.note_lost_entries();
 }
 
-void Desk::note_crash(const wire::Member& process) {
-  if (const auto arbiter = arbiters_.find(process.run); arbiter != arbiters_.end())
-    arbiter->second.note_crash(process);
+void Desk::note_death(const wire::Member& process, bool is_operators_word) {
+  Seat* const seat = seat_for(process.run);
+  if (seat == nullptr) return;
+  seat->mandate.note_death(process, is_operators_word);
+  seat->arbiter.note_crash(process);
 }
 
 void Desk::decide(Clock::time_point now) {
   log_.refresh();
-  const Clock::duration wait =
-      std::max<Clock::duration>(replacement_time_, now < has_spares_until_ ? time_for_a_spare : 0s);
+  if (!serves_since_ && log_.length() > 0) serves_since_ = now;
+  const Clock::duration wait = std::max<Clock::duration>(
+      settings_.replacement_time, now < has_spares_until_ ? time_for_a_spare : 0s);
   // Entries reach only the newest job of a run, so an older one's arbiter would repeat them for
   // ever.
-  std::erase_if(arbiters_,
-                [this](const auto& each) { return log_.find(each.first) != &each.second.job(); });
-  for (auto& job : arbiters_) log_.append([&] { return job.second.decide(now, wait); });
+  std::erase_if(seats_, [this](const auto& each) {
+    return log_.find(each.first) != &each.second.arbiter.job();
+  });
+  for (auto& each : seats_) {
+    Seat& seat = each.second;
+    const auto next_entry = [&]() -> std::optional<Entry> {
+      seat.mandate.review();
+      if (!seat.mandate.is_sure()) return std::nullopt;
+      return seat.mandate.permit(seat.arbiter.decide(now, wait), now);
+    };
+    log_.append([&] { return watching(seat.mandate, next_entry); });
+  }
+}
+
+std::vector<wire::Member> Desk::doubts(Clock::time_point now) const {
+  std::vector<wire::Member> doubts;
+  for (const auto& [run, seat] : seats_) {
+    std::ranges::copy(seat.mandate.doubts(now), std::back_inserter(doubts));
+    std::ranges::copy(seat.arbiter.doubts(now), std::back_inserter(doubts));
+  }
+  return doubts;
+}
+
+void Desk::note_call(const wire::Member& process, bool has_answered, Clock::time_point now) {
+  Seat* const seat = seat_for(process.run);
+  if (seat == nullptr) return;
+  seat->mandate.note_call(process, has_answered, now);
+  if (has_answered) seat->arbiter.note_answer(process, now);
+}
+
+bool Desk::may_announce(const Job& job) const {
+  const auto seat = seats_.find(job.run());
+  return seat == seats_.end() || seat->second.mandate.may_announce();
 }
 
 }  // namespace landfall::membership

@@ -2,46 +2,86 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "membership/arbiter.hpp"
 #include "membership/log.hpp"
+#include "membership/mandate.hpp"
 #include "wire/handshake.hpp"
 
 namespace landfall::membership {
 
+struct DeskSettings {
+  /// A view waits for up to this long for a retired rank's next process.
+  Clock::duration replacement_time{};
+  // See `KeeperSettings`.
+  bool is_launchers = false;
+  Rank min_ranks = 0;
+  OwnHost is_own = [](const wire::HostAddress&) { return false; };
+};
+
 /// All that a keeper does with the calls that it gets, without the sockets and the clock.
 class Desk {
  public:
-  /// `identity` is new for each keeper. A view waits for up to `replacement_time` for a retired
-  /// rank's next process. Calls throw what the storage throws.
-  Desk(std::shared_ptr<Storage> storage, std::uint64_t identity,
-       Clock::duration replacement_time = {});
+  /// `identity` is new for each keeper. Calls throw what the storage throws.
+  Desk(std::shared_ptr<Storage> storage, std::uint64_t identity, DeskSettings settings = {});
 
   wire::Letter answer(const wire::Greeting& greeting, Clock::time_point now);
   /// A call that `answer` has accepted, with its report.
   void take(const wire::Letter& call, Clock::time_point now);
   /// The process has certainly ended.
-  void note_crash(const wire::Member& process);
+  void note_crash(const wire::Member& process) { note_death(process, false); }
   /// Catches up with the log, and makes the entries that are due.
   void decide(Clock::time_point now);
 
-  /// Says how far the log has come. That is at least as far as any answer has gone.
-  [[nodiscard]] wire::Letter notice() const;
+  /// Processes that the keeper should call, since it does not hear them and a decision hangs on it.
+  [[nodiscard]] std::vector<wire::Member> doubts(Clock::time_point now) const;
+  /// One of them has answered as a running rank, or else is gone from its address.
+  void note_call(const wire::Member& process, bool has_answered, Clock::time_point now);
+
+  /// For the ranks of that job. It covers all that any answer has let a rank rely on.
+  [[nodiscard]] wire::Letter notice(const wire::Run& run) const;
+  /// It rises whenever there is cause for a notice.
+  [[nodiscard]] std::uint64_t news() const { return log_.length() + turns_of_events_; }
+  [[nodiscard]] bool may_announce(const Job& job) const;
   [[nodiscard]] const Log& log() const { return log_; }
 
  private:
-  /// Null unless the caller's copy of the log is a beginning of this one, which has its job.
-  Arbiter* arbiter_for(const wire::Greeting& greeting, Clock::time_point now);
-  void restore(const wire::Letter& call, Clock::time_point now);
-  [[nodiscard]] bool is_catching_up(Clock::time_point now) const;
+  /// What the keeper holds for one job.
+  struct Seat {
+    Mandate mandate;
+    Arbiter arbiter;
+  };
+
+  /// The entries that one rank is bringing.
+  struct Delivery {
+    std::uint64_t index = 0;
+    Clock::time_point due{};
+  };
+
+  /// Null unless the log has that job. `origin` counts only for a new seat.
+  Seat* seat_for(const wire::Run& run, Mandate::Origin origin = Mandate::Origin::storage);
+  /// Null unless the caller's copy is a beginning of this keeper's.
+  Seat* seat_for(const wire::Greeting& report);
+  /// Whether the caller's entries follow straight on from this keeper's.
+  bool continues_log(const wire::Greeting& restore);
+  void answer_rank(const wire::Greeting& greeting, wire::Letter& answer, Clock::time_point now);
+  void take_offer(std::uint64_t index, const Entry& entry, Clock::time_point now);
+  void restore(const wire::Letter& call);
+  bool store(const Entry& entry);
+  void note_death(const wire::Member& process, bool is_operators_word);
+  /// Runs `step`, and counts any change that it makes to what the ranks are told.
+  template <typename Step>
+  auto watching(const Mandate& mandate, Step step);
 
   Log log_;
   std::uint64_t identity_;
-  Clock::duration replacement_time_;
-  std::size_t inherited_jobs_;  ///< They were founded before this keeper began.
-  Clock::time_point catching_up_until_{};
+  DeskSettings settings_;
+  std::optional<Clock::time_point> serves_since_;
   Clock::time_point has_spares_until_{};
-  std::map<wire::Run, Arbiter> arbiters_;
+  std::uint64_t turns_of_events_ = 0;
+  std::map<wire::Run, Seat> seats_;
+  std::map<wire::Run, Delivery> deliveries_;
 };
 
 }  // namespace landfall::membership

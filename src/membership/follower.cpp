@@ -7,70 +7,106 @@
 
 namespace landfall::membership {
 
-wire::ViewReport Follower::blank_report() const {
-  const Job* const known = job();
-  if (known == nullptr) return {};
-  return {.changes = known->changes(), .view = known->view().number};
+Follower::Follower(const wire::Member& self, const std::vector<Entry>& entries)
+    : self_(self), job_(entries.at(0).members, entries.at(0).number), settled_(job_) {
+  for (const Entry& entry : std::span(entries).subspan(1)) job_.record(entry);
 }
 
-/// As many as one call can carry.
-std::string Follower::entries_from(std::uint64_t index) const {
-  constexpr std::size_t enough_bytes = 16 << 20;
-  std::string bytes;
-  for (; index < entries_.size() && bytes.size() < enough_bytes; ++index)
-    bytes += encode(entries_[index]);
-  return bytes;
+wire::ViewReport Follower::blank_report() const {
+  return {.changes = job_.changes(), .view = job_.view().number};
 }
 
 wire::Letter Follower::call_with(wire::ViewReport report) const {
+  report.keeper = keeper_;
+  report.term = word_.term;
   report.legacy = legacy_;
-  const std::uint64_t length = keepers_length_.value_or(history_.length());
-  wire::Letter call = make_request(keepers_length_ ? Request::restore : Request::report, length,
-                                   history_.digest(length),
-                                   keepers_length_ ? entries_from(length) : wire::encode(report));
+  if (has_a_new_view()) {
+    // The program has asked for that view, and not for the one after it.
+    report.is_ready = false;
+    report.is_settling = true;
+  }
+  const Transcript& copy = job_.transcript();
+  const std::uint64_t length = keepers_length_.value_or(copy.length());
+  wire::Letter call =
+      make_request(keepers_length_ ? Request::restore : Request::report, length,
+                   copy.digest(length), keepers_length_ ? copy.bytes_from(length) : encode(report));
   call.greeting.sender = self_;
   // To a relay, the keeper is the rank after the last.
-  call.greeting.target_rank = call.greeting.job_size = job_size_;
+  call.greeting.target_rank = call.greeting.job_size = job_.size();
   return call;
 }
 
 void Follower::note_end(const wire::Greeting& notice) {
-  if (notice.sender.life == sure_keeper_)
-    legacy_ = {.length = notice.session, .digest = notice.target_life, .holders = notice.job_size};
+  if (notice.sender.life != keeper_) return;
+  // One that was never sure has decided nothing, so what it has inherited passes on.
+  if (notice.verdict == wire::Verdict::not_yet) next_legacy_ = legacy_;
+  if (notice.verdict == wire::Verdict::accepted)
+    next_legacy_ = {notice.session, notice.target_life, notice.job_size, next_legacy_.spared_host};
 }
 
-Follower::Answer Follower::take(const wire::Letter& answer) {
-  // That keeper may add to the log, unknown to this rank, so no later one can inherit it.
-  if (legacy_.length > 0 && legacy_.heir == 0 && answer.greeting.sender.life != sure_keeper_)
-    legacy_.heir = answer.greeting.sender.life;
-  sure_keeper_ = 0;
-  if (std::exchange(keepers_length_, std::nullopt)) return Answer::behind;
-  if (answer.greeting.verdict != wire::Verdict::accepted) {
-    const std::uint64_t length = answer.greeting.session;
-    if (length >= history_.length() || history_.digest(length) != answer.greeting.target_life)
-      return Answer::refused;
+bool Follower::pledge(std::uint64_t keeper, const wire::KeepersWord& word) {
+  if (word.term < word_.term + (keeper == keeper_ ? 0 : 1)) return false;
+  owes_a_report_ = word.term != word_.term;
+  // That keeper may add to the log, unknown to this rank, so no later one can inherit the same.
+  if (std::exchange(keeper_, keeper) != keeper) legacy_ = std::exchange(next_legacy_, {});
+  next_legacy_.spared_host = word.spared_host;
+  word_ = word;
+  return true;
+}
+
+Follower::Answer Follower::take_refusal(const wire::Letter& answer) {
+  const Transcript& copy = job_.transcript();
+  const std::uint64_t length = answer.greeting.session;
+  if (length < copy.length() && copy.digest(length) == answer.greeting.target_life) {
     keepers_length_ = length;
     return Answer::behind;
   }
-  for (Entry& entry : decode(answer.report, "the keeper's answer"))
-    history_.apply(entries_.emplace_back(std::move(entry)));
+  // A keeper may take over without a view or commit that was never settled, and so had no effect.
+  const auto words = answer.enclosed<wire::KeepersWord>();
+  if (words.empty() || words[0].standing < wire::KeepersWord::Standing::cut_off ||
+      copy.length() <= std::max(settled_length_, job_.length_at_last_change()) ||
+      !pledge(answer.greeting.sender.life, words[0])) {
+    return Answer::refused;
+  }
+  Job shorter(job_.founders(), job_.stage());
+  for (std::uint64_t index = 1; index + 1 < copy.length(); ++index) shorter.record(copy.at(index));
+  job_ = std::move(shorter);
+  return Answer::behind;
+}
+
+Follower::Answer Follower::take(const wire::Letter& answer) {
+  const Transcript& copy = job_.transcript();
+  owes_a_report_ = false;
+  if (std::exchange(keepers_length_, std::nullopt)) return Answer::behind;
+  if (answer.greeting.verdict != wire::Verdict::accepted) return take_refusal(answer);
+  const std::string_view bytes = answer.report;
+  if (bytes.size() < sizeof word_) return Answer::refused;
+  const std::vector<Entry> entries = decode(bytes.substr(sizeof word_), "the keeper's answer");
+  const auto word = wire::load<wire::KeepersWord>(std::as_bytes(std::span(bytes)));
+  if (!pledge(answer.greeting.sender.life, word)) return Answer::behind;
+
+  for (const Entry& entry : entries) job_.record(entry);
+  if (!entries.empty() && word.settled != copy.length()) owes_a_report_ = true;
+  while (settled_length_ < std::min(word.settled, copy.length()))
+    settled_.follow(copy.at(settled_length_++));
   ended_view_ = std::max(ended_view_, answer.greeting.session);
-  if (answer.greeting.is_retry != 0) return Answer::unsure;
-  sure_keeper_ = answer.greeting.sender.life;
-  return Answer::fine;
+  return Answer::taken;
+}
+
+bool Follower::has_a_new_view() const {
+  return job_.view().number > taken_view_ && job_.is_in_view(self_);
 }
 
 const ViewStart* Follower::take_new_view() {
-  const Job* const known = job();
-  if (known == nullptr || known->view().number <= taken_view_) return nullptr;
-  if (known->view().places[self_.rank].life != self_.life) return nullptr;
-  taken_view_ = known->view().number;
-  return &known->view();
+  if (!has_a_new_view() || settled_.view().number != job_.view().number) return nullptr;
+  taken_view_ = job_.view().number;
+  return &job_.view();
 }
 
 std::optional<bool> Follower::has_committed(std::uint64_t view, std::uint64_t number) const {
-  if (job()->has_committed(view, number)) return true;
-  if (job()->view().number != view || !job()->is_view_whole()) return false;
+  if (settled_.has_committed(view, number)) return true;
+  const bool is_possible = job_.view().number == view && job_.is_view_whole();
+  if (!is_possible && !job_.has_committed(view, number)) return false;
   return std::nullopt;
 }
 

@@ -1,28 +1,30 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
-#include "membership/history.hpp"
+#include "membership/job.hpp"
 #include "wire/handshake.hpp"
 #include "wire/view_report.hpp"
 
 namespace landfall::membership {
 
-/// A rank's side of its calls to the keeper, and its copy of the log. It makes no calls itself.
+/// A rank's side of its calls to the keeper, and its copy of its job's entries. It makes no calls
+/// itself.
 ///
 /// Each call gives the digest of that copy. So a keeper with an older or another log is found out,
 /// and what this process has once been told is never taken back. A keeper whose log is only shorter
-/// is given the rest.
+/// is given the rest. It follows one keeper at a time, and another only in a higher term.
 class Follower {
  public:
   enum class Answer : std::uint8_t {
-    fine,
-    unsure,   ///< The keeper was restarted, and has yet to hear from some ranks.
-    behind,   ///< It was restarted, and is being given the entries that it lacks.
+    taken,
+    behind,   ///< The keeper lacks entries or the term, and the next call gives it those.
     refused,  ///< Its log is not the one that this process has followed.
   };
 
-  Follower(const wire::Member& self, Rank job_size) : self_(self), job_size_(job_size) {}
+  /// `entries` are those of the job that `join` has seen, from its founding on.
+  Follower(const wire::Member& self, const std::vector<Entry>& entries);
 
   /// One that says only which state of the job it is about.
   [[nodiscard]] wire::ViewReport blank_report() const;
@@ -32,27 +34,34 @@ class Follower {
   /// A keeper's process has ended, and this was the last notice that it sent.
   void note_end(const wire::Greeting& notice);
 
-  [[nodiscard]] const History& history() const { return history_; }
-  /// Null until the first answer.
-  [[nodiscard]] const Job* job() const { return history_.find(self_.run); }
-  /// The newest view, if this process is a member and has not been given it yet.
+  [[nodiscard]] const Job& job() const { return job_; }
+  /// From the last answer that was taken.
+  [[nodiscard]] const wire::KeepersWord& word() const { return word_; }
+  /// Whether the keeper waits to hear that its last answer has arrived. It says so once.
+  bool take_urge() { return std::exchange(owes_a_report_, false); }
+  /// The newest view, if it is settled, and this process is a member and has not been given it yet.
   const ViewStart* take_new_view();
   [[nodiscard]] std::uint64_t taken_view() const { return taken_view_; }
   /// The newest view that the keeper has called over, or 0.
   [[nodiscard]] std::uint64_t ended_view() const { return ended_view_; }
-  /// Whether that view has committed that number. Empty while it still may.
+  /// Whether that view has committed that number. Empty until that is settled, or ruled out.
   [[nodiscard]] std::optional<bool> has_committed(std::uint64_t view, std::uint64_t number) const;
 
  private:
-  [[nodiscard]] std::string entries_from(std::uint64_t index) const;
+  [[nodiscard]] bool has_a_new_view() const;
+  bool pledge(std::uint64_t keeper, const wire::KeepersWord& word);
+  Answer take_refusal(const wire::Letter& answer);
 
   wire::Member self_;
-  Rank job_size_;
-  History history_;
-  std::vector<Entry> entries_;
+  Job job_;
+  Job settled_;  ///< As far as a keeper has called it so.
+  std::uint64_t settled_length_ = 1;
   std::optional<std::uint64_t> keepers_length_;  ///< Set while the keeper is behind.
-  std::uint64_t sure_keeper_ = 0;  ///< The identity of the last to answer, if it was sure.
-  wire::Legacy legacy_;
+  std::uint64_t keeper_ = 0;                     ///< The one to which this process is pledged.
+  wire::KeepersWord word_;
+  wire::Legacy legacy_;       ///< For that keeper, from the one before it.
+  wire::Legacy next_legacy_;  ///< From that keeper, for the next.
+  bool owes_a_report_ = false;
   std::uint64_t taken_view_ = 0;
   std::uint64_t ended_view_ = 0;
 };

@@ -1,19 +1,10 @@
 #include "membership/history.hpp"
 
 #include <algorithm>
-
-#include "wire/layout.hpp"
+#include <map>
 
 namespace landfall::membership {
 namespace {
-
-/// An entry ends with its own checksum.
-std::uint64_t digest_after(std::uint64_t earlier, const Entry& entry) {
-  constexpr std::uint64_t fnv_prime = 0x100'0000'01b3;
-  const std::string bytes = encode(entry);
-  const auto checksum = std::as_bytes(std::span(bytes)).last(sizeof(std::uint32_t));
-  return (earlier ^ wire::load<std::uint32_t>(checksum)) * fnv_prime;
-}
 
 auto* find_in(auto& jobs, const wire::Run& run) {
   const auto job = std::ranges::find(jobs.rbegin(), jobs.rend(), run, &Job::run);
@@ -23,26 +14,20 @@ auto* find_in(auto& jobs, const wire::Run& run) {
 }  // namespace
 
 void History::apply(const Entry& entry) {
-  using enum Entry::Kind;
-  digests_.push_back(digest_after(digests_.back(), entry));
+  ++length_;
   if (entry.kind == Entry::Kind::abort) {
     if (!abort_) abort_ = entry;
     return;
   }
-  if (entry.kind == found) {
+  if (entry.kind == Entry::Kind::found) {
     if (!entry.members.empty()) jobs_.emplace_back(entry.members, entry.number);
     return;
   }
-  for (const wire::Member& member : entry.members) {
-    Job* const job = find_in(jobs_, member.run);
-    if (job == nullptr) continue;
-    if (entry.kind == view) {
-      job->begin_view(entry.number);
-    } else if (entry.kind == commit) {
-      job->commit(entry.number, entry.text);
-    } else {
-      job->apply(entry.kind, member);
-    }
+  std::map<wire::Run, Roster> by_run;
+  for (const wire::Member& member : entry.members) by_run[member.run].push_back(member);
+  for (auto& [run, members] : by_run) {
+    if (Job* const job = find_in(jobs_, run))
+      job->record({entry.kind, std::move(members), entry.number, entry.text});
   }
 }
 
@@ -52,7 +37,7 @@ std::vector<std::reference_wrapper<const Job>> History::newest_jobs() const {
 
 const Job* History::job_of(std::uint64_t stage) const {
   const auto job = std::ranges::find(jobs_, stage, &Job::stage);
-  return job == jobs_.end() ? nullptr : &*job;
+  return job == jobs_.end() ? nullptr : find(job->run());
 }
 
 const Job* History::find(const wire::Run& run) const { return find_in(jobs_, run); }

@@ -16,12 +16,7 @@ class History {
   /// Takes in the next entry.
   void apply(const Entry& entry);
 
-  [[nodiscard]] std::uint64_t length() const { return digests_.size() - 1; }
-  /// Of so many entries, which is `length` at most. Logs that differ there give different ones.
-  [[nodiscard]] std::uint64_t digest(std::uint64_t length) const { return digests_.at(length); }
-  [[nodiscard]] bool begins_with(std::uint64_t length, std::uint64_t digest) const {
-    return length < digests_.size() && digests_[length] == digest;
-  }
+  [[nodiscard]] std::uint64_t length() const { return length_; }
 
   /// Oldest first. They stay where they are as the log grows.
   [[nodiscard]] const std::deque<Job>& jobs() const { return jobs_; }
@@ -35,7 +30,7 @@ class History {
   [[nodiscard]] const std::optional<Entry>& abort() const { return abort_; }
 
  private:
-  std::vector<std::uint64_t> digests_{0};
+  std::uint64_t length_ = 0;
   std::deque<Job> jobs_;
   std::optional<Entry> abort_;
 };

@@ -85,24 +85,29 @@ std::optional<wire::Letter> Hotline::receive() {
   return std::nullopt;
 }
 
-Hotlines::Hotlines()
-    : most_(bootstrap::descriptor_limit() / 4), poller_(::epoll_create1(EPOLL_CLOEXEC)) {}
+Hotlines::Hotlines(std::function<wire::Letter(const wire::Run&)> notice)
+    : notice_(std::move(notice)),
+      most_(bootstrap::descriptor_limit() / 4),
+      poller_(::epoll_create1(EPOLL_CLOEXEC)) {}
 
-void Hotlines::hold(os::Descriptor socket) {
+void Hotlines::hold(os::Descriptor socket, const wire::Run& run) {
   Hotline line(std::move(socket));
   const int key = line.socket();
   epoll_event interest{.events = EPOLLIN, .data = {.fd = key}};
   if (lines_.size() >= most_ || ::epoll_ctl(poller_.get(), EPOLL_CTL_ADD, key, &interest) != 0)
     return line.break_off();
-  line.send(notice_);
-  if (line.state() == Hotline::State::open) lines_.emplace(key, std::move(line));
+  line.send(notice_(run));
+  if (line.state() == Hotline::State::open) lines_.emplace(key, Held{std::move(line), run});
 }
 
-void Hotlines::notify(const wire::Letter& notice) {
-  notice_ = notice;
-  for (auto& [socket, line] : lines_) line.send(notice);
+void Hotlines::notify() {
+  std::map<wire::Run, wire::Letter> notices;
+  for (auto& [socket, held] : lines_) {
+    if (!notices.contains(held.run)) notices[held.run] = notice_(held.run);
+    held.line.send(notices[held.run]);
+  }
   std::erase_if(lines_,
-                [](const auto& line) { return line.second.state() != Hotline::State::open; });
+                [](const auto& held) { return held.second.line.state() != Hotline::State::open; });
 }
 
 void Hotlines::serve(const std::function<wire::Letter(const wire::Letter&)>& answer) {
@@ -111,7 +116,7 @@ void Hotlines::serve(const std::function<wire::Letter(const wire::Letter&)>& ans
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
     const auto found = lines_.find(int{event.data.fd});
     if (found == lines_.end()) continue;
-    Hotline& line = found->second;
+    Hotline& line = found->second.line;
     if (const auto request = line.receive()) {
       // `answer` may send notices, and so drop this line.
       const int key = found->first;

@@ -10,7 +10,7 @@
 
 // A *hotline* is a connection to the keeper that stays open after its handshake. A request and its
 // answer then take a packet each, where a call takes a dozen, and the keeper sends a notice on it
-// whenever its log has grown. Whatever fails on a hotline is done again by a call.
+// whenever it has news. Whatever fails on a hotline is done again by a call.
 namespace landfall::membership {
 
 /// Either end. Nothing here waits.
@@ -44,22 +44,28 @@ class Hotline {
 /// The keeper's ends. They take a quarter of its descriptors at most.
 class Hotlines {
  public:
-  Hotlines();
+  /// `notice` gives the latest for the ranks of a job.
+  explicit Hotlines(std::function<wire::Letter(const wire::Run&)> notice);
 
   /// The line begins with the latest notice.
-  void hold(os::Descriptor socket);
+  void hold(os::Descriptor socket, const wire::Run& run);
   /// Sends it on every line.
-  void notify(const wire::Letter& notice);
+  void notify();
   /// Answers requests that have come.
   void serve(const std::function<wire::Letter(const wire::Letter&)>& answer);
   /// It is readable when `serve` has work.
   [[nodiscard]] int signal() const { return poller_.get(); }
 
  private:
+  struct Held {
+    Hotline line;
+    wire::Run run;
+  };
+
+  std::function<wire::Letter(const wire::Run&)> notice_;
   std::size_t most_;
   os::Descriptor poller_;
-  std::map<int, Hotline> lines_;  ///< By socket.
-  wire::Letter notice_;
+  std::map<int, Held> lines_;  ///< By socket.
 };
 
 }  // namespace landfall::membership

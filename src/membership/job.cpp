@@ -4,6 +4,19 @@
 
 namespace landfall::membership {
 
+void Job::follow(const Entry& entry) {
+  if (entry.kind == Entry::Kind::view) return begin_view(entry.number);
+  if (entry.kind == Entry::Kind::commit) return commit(entry.number, entry.text);
+  for (const wire::Member& member : entry.members) apply(entry.kind, member);
+}
+
+void Job::record(const Entry& entry) {
+  const std::uint64_t changes_before = changes_;
+  follow(entry);
+  transcript_.add(entry);
+  if (changes_ != changes_before) length_at_last_change_ = transcript_.length();
+}
+
 void Job::apply(Entry::Kind kind, const wire::Member& member) {
   if (member.rank >= size()) return;
   wire::Member& present = roster_[member.rank];
@@ -39,10 +52,8 @@ Roster Job::places() const {
 }
 
 bool Job::has_committed(std::uint64_t view, std::uint64_t number) const {
-  const auto covers = [&](const std::optional<Checkpoint>& checkpoint) {
-    return checkpoint && checkpoint->view == view && checkpoint->number >= number;
-  };
-  return covers(checkpoint_) || covers(view_.checkpoint);
+  const auto highest = highest_commits_.find(view);
+  return highest != highest_commits_.end() && highest->second >= number;
 }
 
 bool Job::is_done() const { return checkpoint_ && checkpoint_->number == final_commit; }

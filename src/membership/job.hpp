@@ -1,12 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
-#include "membership/entry.hpp"
+#include "membership/transcript.hpp"
 
 namespace landfall::membership {
 
@@ -37,7 +38,13 @@ class Job {
         has_finished_(founders.size()),
         changed_at_(founders.size()) {
     for (Rank rank = 0; rank < size(); ++rank) has_finished_[rank] = founders[rank].is_vacancy();
+    transcript_.add({Entry::Kind::found, founders, stage});
   }
+
+  /// Takes in a later entry, whose members are all of this job.
+  void follow(const Entry& entry);
+  /// The same, and adds it to the transcript.
+  void record(const Entry& entry);
 
   /// Takes in what an entry of that kind says about one process. A rank never goes back to an
   /// earlier state, so it does nothing for a process that has been superseded.
@@ -49,6 +56,7 @@ class Job {
   }
   void commit(std::uint64_t number, const std::string& note) {
     checkpoint_ = {view_.number, number, note};
+    highest_commits_[view_.number] = number;
   }
 
   [[nodiscard]] std::uint64_t stage() const { return stage_; }
@@ -61,6 +69,13 @@ class Job {
   /// Whether the rank has a process that may still be running.
   [[nodiscard]] bool is_held(Rank rank) const {
     return !roster_[rank].is_vacancy() && !has_finished_[rank];
+  }
+  /// And has had the same since the job had so many `changes`. The rank may be any number.
+  [[nodiscard]] bool is_held_since(Rank rank, std::uint64_t changes) const {
+    return rank < size() && is_held(rank) && changed_at_[rank] <= changes;
+  }
+  [[nodiscard]] bool holds(const wire::Member& process) const {
+    return is_held_since(process.rank, changes_) && roster_[process.rank].life == process.life;
   }
   /// Those processes, by rank.
   [[nodiscard]] std::vector<wire::Member> holders() const;
@@ -83,12 +98,19 @@ class Job {
 
   /// The places of the last view that began before any final commit. Empty if there is none.
   [[nodiscard]] const Roster& workers() const { return workers_; }
+  [[nodiscard]] const Transcript& transcript() const { return transcript_; }
+  /// So much of the transcript has all the changes.
+  [[nodiscard]] std::uint64_t length_at_last_change() const { return length_at_last_change_; }
+
   /// The newest.
   [[nodiscard]] const ViewStart& view() const { return view_; }
+  [[nodiscard]] bool is_in_view(const wire::Member& process) const {
+    return process.rank < view_.places.size() && view_.places[process.rank].life == process.life;
+  }
   /// Whether none of its members has been retired or replaced.
   [[nodiscard]] bool is_view_whole() const { return view_.endings == endings_; }
   [[nodiscard]] const std::optional<Checkpoint>& checkpoint() const { return checkpoint_; }
-  /// Whether that view is known to have committed this number or a higher one.
+  /// Whether that view has committed this number or a higher one.
   [[nodiscard]] bool has_committed(std::uint64_t view, std::uint64_t number) const;
   /// Whether the program has said that its work is done.
   [[nodiscard]] bool is_done() const;
@@ -105,6 +127,9 @@ class Job {
   std::uint64_t changes_ = 0;
   ViewStart view_;
   std::optional<Checkpoint> checkpoint_;
+  std::map<std::uint64_t, std::uint64_t> highest_commits_;  ///< By view.
+  Transcript transcript_;
+  std::uint64_t length_at_last_change_ = 1;
 };
 
 }  // namespace landfall::membership

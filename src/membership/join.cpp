@@ -4,6 +4,7 @@
 
 #include "bootstrap/failure.hpp"
 #include "bootstrap/secret.hpp"
+#include "bootstrap/text.hpp"
 #include "membership/abort.hpp"
 #include "membership/arbiter.hpp"
 #include "membership/keeper_line.hpp"
@@ -54,8 +55,9 @@ class LogRegistry final : public bootstrap::Registry {
     open_log(joiner);
     // Founders that all asked each other while the keeper is down would hold each other up.
     uses_relays_ = uses_relays_ || must_know;
+    const auto refresh = [this] { on_present_log([this] { log().refresh(); }); };
     try {
-      must_know ? insist(joiner, [this] { log().refresh(); }) : void(log().refresh());
+      must_know ? insist(joiner, refresh) : refresh();
     } catch (const KeeperUnreachable&) {
       if (must_know) throw;
     }
@@ -78,9 +80,11 @@ class LogRegistry final : public bootstrap::Registry {
     uses_relays_ = true;
     gathered_ = roster;
     const auto append = [&] {
-      log().append([&]() -> std::optional<Entry> {
-        if (log().job_of(stage_) != nullptr) return std::nullopt;
-        return Entry{Entry::Kind::found, roster, stage_};
+      on_present_log([&] {
+        log().append([&]() -> std::optional<Entry> {
+          if (log().job_of(stage_) != nullptr) return std::nullopt;
+          return Entry{Entry::Kind::found, roster, stage_};
+        });
       });
     };
     try {
@@ -105,14 +109,33 @@ class LogRegistry final : public bootstrap::Registry {
     return membership::replace(joiner, log(), *log().job_of(stage_));
   }
 
+  /// A founder need not have read the log, and knows its job's first entry all the same.
+  [[nodiscard]] std::string entries_of(const Roster& roster) const {
+    const Job* const job = log_ ? log_->find(roster.front().run) : nullptr;
+    return job != nullptr ? job->transcript().bytes_from(0, SIZE_MAX)
+                          : encode({Entry::Kind::found, roster, stage_});
+  }
+
  private:
   /// It is opened late, so that bad options and folders get the errors of `bootstrap::join`.
   void open_log(Joiner& joiner) {
     if (log_) return;
-    log_.emplace(storage_of(options_, joiner.directory.secret(),
-                            [this, &joiner] { return uses_relays_ ? relays(joiner) : Relays{}; }));
+    storage_ = storage_of(options_, joiner.directory.secret(),
+                          [this, &joiner] { return uses_relays_ ? relays(joiner) : Relays{}; });
+    log_.emplace(storage_);
   }
   Log& log() { return log_.value(); }
+
+  /// Runs `step`, and again from an empty copy whenever it finds a new keeper.
+  void on_present_log(const std::function<void()>& step) {
+    for (;;) {
+      try {
+        return step();
+      } catch (const KeeperRestarted&) {
+        log_.emplace(storage_);
+      }
+    }
+  }
 
   /// Until it has read the log, a replacement knows only where the ranks began.
   Relays relays(Joiner& joiner) {
@@ -138,12 +161,24 @@ class LogRegistry final : public bootstrap::Registry {
   bool uses_relays_ = false;
   Roster gathered_;
   bootstrap::Resolver resolver_;
+  std::shared_ptr<Storage> storage_;
   std::optional<Log> log_;
 };
 
+std::string with_first(const std::string& address, const std::string& addresses) {
+  std::string list = address;
+  for (const std::string_view other : bootstrap::split(addresses, ',')) {
+    if (bootstrap::trim(other) != address) (list += ',') += other;
+  }
+  return list;
+}
+
 bootstrap::Membership join_as_rank(const Options& options) {
   LogRegistry registry(options);
-  return bootstrap::join_with(options, has_log(options) ? &registry : nullptr);
+  bootstrap::Membership membership =
+      bootstrap::join_with(options, has_log(options) ? &registry : nullptr);
+  membership.entries = registry.entries_of(membership.roster);
+  return membership;
 }
 
 }  // namespace
@@ -155,8 +190,11 @@ bootstrap::Membership join(const Options& options) {
     as_rank.restarted = true;
     try {
       return join_as_rank(as_rank);
-    } catch (const VacancyFilled&) {    // NOLINT(bugprone-empty-catch): it waits for the next.
-    } catch (const KeeperRestarted&) {  // NOLINT(bugprone-empty-catch): it starts afresh.
+    } catch (const VacancyFilled&) {  // NOLINT(bugprone-empty-catch): it waits for the next.
+    } catch (const KeeperRestarted& restart) {
+      // It starts afresh, and with that keeper, since the earlier one may still run.
+      if (!uses_folder(options) && restart.at.port != 0)
+        as_rank.keeper = with_first(to_string(restart.at), options.keeper);
     }
   }
 }

@@ -18,13 +18,16 @@ namespace {
 constexpr std::chrono::milliseconds look_period{40};
 /// A decision looks at every rank, so it is made for several reports at once.
 constexpr std::chrono::milliseconds busy_period{4};
+constexpr std::chrono::milliseconds doubt_period{400};
 
 }  // namespace
 
 Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSettings& settings)
     : launch_(std::move(launch)),
+      is_launchers_(settings.is_launchers),
       desk_(std::move(storage), bootstrap::random_value<std::uint64_t>() | 1,
-            settings.replacement_time) {
+            {settings.replacement_time, settings.is_launchers, settings.min_ranks,
+             std::bind_front(&bootstrap::Interfaces::owns, bootstrap::Interfaces())}) {
   if (settings.looks_for_crashes) lifelines_.emplace();
   std::uint16_t port = settings.port;
   const bootstrap::Interfaces interfaces;
@@ -39,12 +42,28 @@ Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSet
   port = bootstrap::local_endpoint(listener_).port;
   for (const bootstrap::Address& address : addresses)
     address_ += (address_.empty() ? "" : ",") + to_string(wire::Endpoint{address, port});
-  if (!uses_folder(launch_) || desk_.log().length() > 0) begin_service();
+  if (!uses_folder(launch_) || desk_.log().length() > 0) {
+    begin_service();
+  } else if (!is_launchers_) {
+    publish_address();  // The job is then founded through this keeper, which makes that sure.
+  }
+}
+
+void Keeper::publish_address() {
+  // The launcher's own log cannot be an old copy, so others may write to it directly.
+  const std::string suffix(is_launchers_ ? or_no_keeper : "");
+  bootstrap::PrivateFolder(launch_.job_dir).write(keeper_file, address_ + suffix);
+}
+
+bool Keeper::has_a_secret() const {
+  const bootstrap::PrivateFolder folder(launch_.job_dir);
+  return folder.has("size") && folder.has("token");
 }
 
 void Keeper::begin_service() {
-  if (uses_folder(launch_)) bootstrap::PrivateFolder(launch_.job_dir).write(keeper_file, address_);
-  service_ = std::make_unique<Service>(secret_of(launch_), desk_.log());
+  const wire::Secret secret = secret_of(launch_);
+  if (uses_folder(launch_)) publish_address();
+  service_ = std::make_unique<Service>(secret, desk_);
   service_->rpc.serve(listener_, std::bind_front(&Keeper::answer, this),
                       std::bind_front(&Keeper::take, this));
 }
@@ -60,39 +79,63 @@ wire::Letter Keeper::answer(const wire::Greeting& call) {
 void Keeper::take(const bootstrap::Outcome& call) {
   was_called_ = true;
   desk_.take(call.message, Clock::now());
+  send_notice();
   if (!call.socket) return;
   const Request request{call.message.greeting.is_retry};
-  if (request == Request::stay) hotlines_.hold(std::move(*call.socket));
+  if (request == Request::stay)
+    hotlines_.hold(std::move(*call.socket), call.message.greeting.sender.run);
   if (request == Request::report && lifelines_ && !call.message.report.empty())
     lifelines_->hold(call.message.greeting.sender, call.socket);
 }
 
 void Keeper::send_notice() {
-  if (std::exchange(noticed_length_, desk_.log().length()) != desk_.log().length())
-    hotlines_.notify(desk_.notice());
+  if (std::exchange(noticed_news_, desk_.news()) != desk_.news()) hotlines_.notify();
+}
+
+void Keeper::call(const wire::Member& process, bootstrap::CallHandler handler) {
+  const Job* const job = desk_.log().find(process.run);
+  if (job == nullptr) return;
+  service_->rpc.call({process.endpoint},
+                     make_fence(job->founders().front(), process.rank, job->size(), {}),
+                     bootstrap::call_timeout, std::move(handler));
 }
 
 /// A proxy on the way may have ended the lifeline, so the rank's port must refuse a call too.
 void Keeper::look_for_crashes() {
   for (const wire::Member& process : lifelines_->find_the_dead()) {
-    const Job* const job = desk_.log().find(process.run);
-    if (job == nullptr) continue;
-    service_->rpc.call({process.endpoint},
-                       make_fence(job->founders().front(), process.rank, job->size(), {}),
-                       bootstrap::call_timeout, [this, process](const bootstrap::Outcome& outcome) {
-                         if (!outcome.refusals.empty()) desk_.note_crash(process);
-                         was_called_ = true;
-                       });
+    call(process, [this, process](const bootstrap::Outcome& outcome) {
+      if (!outcome.refusals.empty()) desk_.note_crash(process);
+      was_called_ = true;
+    });
+  }
+}
+
+void Keeper::look_into_doubts() {
+  const Clock::time_point now = Clock::now();
+  std::erase_if(next_calls_, [now](const auto& next) { return next.second <= now; });
+  for (const wire::Member& process : desk_.doubts(now)) {
+    if (!next_calls_.emplace(process.life, Clock::time_point::max()).second) continue;
+    call(process, [this, process](const bootstrap::Outcome& outcome) {
+      next_calls_[process.life] = Clock::now() + doubt_period;
+      const std::uint64_t life = outcome.message.greeting.sender.life;
+      const bool is_another = outcome.result == bootstrap::Result::answered && life != process.life;
+      if (is_another || !outcome.refusals.empty()) {
+        desk_.note_call(process, /*has_answered=*/false, Clock::now());
+      } else if (life == process.life && !outcome.is(wire::Verdict::joining)) {
+        desk_.note_call(process, /*has_answered=*/true, Clock::now());
+      }
+    });
   }
 }
 
 void Keeper::take_turn() {
   desk_.decide(Clock::now());
-  if (!service_ && desk_.log().length() == 0) return std::this_thread::sleep_for(look_period);
+  if (!service_ && !has_a_secret()) return std::this_thread::sleep_for(look_period);
   if (!service_) begin_service();
   send_notice();
   service_->announcer.take_turn();
   if (lifelines_) look_for_crashes();
+  look_into_doubts();
   const Clock::time_point began = Clock::now();
   was_called_ = false;
   const auto end = [&] { return began + (was_called_ ? busy_period : look_period); };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -18,6 +20,11 @@ struct KeeperSettings {
   Clock::duration replacement_time{};
   /// For a job whose ranks' parent enters nothing in the log.
   bool looks_for_crashes = false;
+  /// It starts before the job and is never replaced, since the job ends with its launcher. So it
+  /// needs no rank's word that its log is the right one.
+  bool is_launchers = false;
+  /// No view begins with fewer ranks while a retired one may yet be replaced.
+  Rank min_ranks = 0;
 };
 
 /// Looks after the log of one launch. It serves the log to the ranks, decides their views, and
@@ -40,22 +47,30 @@ class Keeper {
  private:
   /// It waits for the secret, which in a job folder is made by the first rank.
   struct Service {
-    Service(const wire::Secret& secret, const Log& log) : rpc(secret), announcer(log, rpc) {}
+    Service(const wire::Secret& secret, const Desk& desk)
+        : rpc(secret), announcer(desk.log(), rpc, std::bind_front(&Desk::may_announce, &desk)) {}
     bootstrap::RpcLoop rpc;
     Announcer announcer;
   };
 
+  void publish_address();
+  [[nodiscard]] bool has_a_secret() const;
   void begin_service();
   wire::Letter answer(const wire::Greeting& call);
   void take(const bootstrap::Outcome& call);
   void send_notice();
   void look_for_crashes();
+  void look_into_doubts();
+  /// A founder's fence says nothing, and gets an answer all the same.
+  void call(const wire::Member& process, bootstrap::CallHandler handler);
 
   Options launch_;
+  bool is_launchers_;
   Desk desk_;
   std::optional<Lifelines> lifelines_;
-  Hotlines hotlines_;
-  std::optional<std::uint64_t> noticed_length_;
+  Hotlines hotlines_{std::bind_front(&Desk::notice, &desk_)};
+  std::uint64_t noticed_news_ = 0;
+  std::map<std::uint64_t, Clock::time_point> next_calls_;  ///< To doubted processes, by life.
   bool was_called_ = false;
   os::Descriptor listener_;
   std::string address_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "bootstrap/background.hpp"
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/join/joiner.hpp"
@@ -20,6 +21,7 @@ using namespace std::chrono_literals;
 /// With the call that follows, it is well within the time after which the keeper misses a rank.
 constexpr auto hotline_timeout = 400ms;
 constexpr auto pause_after_a_refusal = 10s;
+constexpr auto time_to_become_sure = 2s;
 
 }  // namespace
 
@@ -56,21 +58,35 @@ KeeperLine::KeeperLine(const Options& options, const wire::Secret& secret,
       // A job that can do without its keeper should not wait long for a firewall.
       timeout_(options.keeper.ends_with(or_no_keeper) ? 1500ms : bootstrap::call_timeout) {}
 
-std::vector<HostSlot> KeeperLine::places() const {
-  if (job_dir_.empty()) return parse_keeper_places(addresses_);
-  // It is read each time, since a keeper that is restarted may listen elsewhere.
-  if (const auto text = bootstrap::PrivateFolder(job_dir_).read(keeper_file))
-    return parse_keeper_places(*text);
+/// A keeper that is restarted may listen elsewhere. The file is read on another thread, since its
+/// server may hang.
+void KeeperLine::read_folder() {
+  if (!folders_answer_.valid()) {
+    folders_answer_ = bootstrap::in_background("find the keeper", 20ms, [path = job_dir_] {
+      return bootstrap::PrivateFolder(path).read(keeper_file);
+    });
+  }
+  const auto is_read = [this](Clock::duration patience) {
+    return folders_answer_.wait_for(patience) == std::future_status::ready;
+  };
+  const auto deadline = Clock::now() + timeout_;
+  while (addresses_.empty() && !is_read(20ms)) {
+    if (is_unwanted_() || Clock::now() >= deadline)
+      throw KeeperUnreachable(fmt::format("the job folder {} does not answer", job_dir_));
+  }
+  if (is_read(0s)) addresses_ = folders_answer_.get().value_or(addresses_);
+  if (!addresses_.empty()) return;
   throw KeeperUnreachable(fmt::format(
       "the job has no keeper: start it with `landfall run`, or run `landfall keeper {}` beside it",
       job_dir_));
 }
 
 bootstrap::Endpoints KeeperLine::resolve() {
+  if (std::exchange(must_look_, true) && !job_dir_.empty()) read_folder();
   const auto deadline = Clock::now() + timeout_;
   bootstrap::Endpoints endpoints;
   std::string problem;
-  for (const HostSlot& place : places()) {
+  for (const HostSlot& place : parse_keeper_places(addresses_)) {
     bootstrap::Listing listing;
     while ((listing = resolver_.look_up(place.host)).is_pending && Clock::now() < deadline &&
            !is_unwanted_())
@@ -81,9 +97,31 @@ bootstrap::Endpoints KeeperLine::resolve() {
   }
   if (endpoints.empty()) throw KeeperUnreachable("cannot find the job's keeper: " + problem);
   // Each of a host's addresses that leads nowhere would delay every call.
-  if (const auto last = std::ranges::find(endpoints, answered_at_); last != endpoints.end())
-    std::iter_swap(endpoints.begin(), last);
+  if (const auto first = std::ranges::find(endpoints, tried_first_); first != endpoints.end())
+    std::rotate(endpoints.begin(), first, first + 1);
+  if (const auto last = std::ranges::find(endpoints, tried_last_); last != endpoints.end())
+    std::rotate(endpoints.begin(), last + 1, endpoints.end());
   return endpoints;
+}
+
+void KeeperLine::pass_over() {
+  tried_first_ = {};
+  tried_last_ = answered_at_;
+  must_look_ = true;
+}
+
+void KeeperLine::note_standing(wire::KeepersWord::Standing standing) {
+  using enum wire::KeepersWord::Standing;
+  if (standing == sure) {
+    sure_at_ = answered_at_;
+    return next_look_.reset();
+  }
+  if (!next_look_) next_look_ = Clock::now() + time_to_become_sure;
+  if (Clock::now() < *next_look_) return;
+  next_look_.reset();
+  if (standing == cut_off) return pass_over();
+  tried_first_ = sure_at_;
+  must_look_ = true;
 }
 
 bootstrap::Outcome KeeperLine::dial(const bootstrap::Endpoints& endpoints, wire::Letter letter,
@@ -101,7 +139,9 @@ wire::Letter KeeperLine::call(wire::Letter letter, std::vector<wire::Member> rel
   const Request request{letter.greeting.is_retry};
   take_news();
   direct_life_ = 0;
+  run_ = letter.greeting.sender.run;
   const bootstrap::Endpoints endpoints = resolve();
+  const Clock::time_point began = Clock::now();
   bootstrap::Outcome outcome = dial(endpoints, std::move(letter), timeout_, std::move(relays));
   const std::uint64_t life = outcome.message.greeting.sender.life;
   // A proxy on the way may have ended the hotline, so that keeper must be gone from its port too.
@@ -118,8 +158,11 @@ wire::Letter KeeperLine::call(wire::Letter letter, std::vector<wire::Member> rel
         outcome.problem.empty() ? "what listens there is no keeper" : outcome.problem,
         job_dir_.empty() ? "that LANDFALL_KEEPER names it, " : ""));
   }
+  must_look_ = false;
+  call_times_ = {Clock::now() - began, call_times_[0]};
   if (std::ranges::count(endpoints, outcome.remote) > 0) {
-    answered_at_ = outcome.remote;
+    answered_at_ = tried_first_ = outcome.remote;
+    tried_last_ = {};
     // A rank gets its lifeline first, since it makes no calls while it waits on a hotline.
     if (outcome.is(wire::Verdict::accepted) && request != Request::restore) direct_life_ = life;
     if (request == Request::report && outcome.socket) lifeline_.renew(std::move(outcome.socket));
@@ -133,7 +176,9 @@ void KeeperLine::keep_hotline() {
   if (life == hotlines_life_ && Clock::now() < next_hotline_) return;
   hotlines_life_ = life;
   next_hotline_ = Clock::now() + pause_after_a_refusal;
-  const auto outcome = dial({answered_at_}, make_request(Request::stay, 0), hotline_timeout);
+  wire::Letter request = make_request(Request::stay, 0);
+  request.greeting.sender.run = run_;
+  const auto outcome = dial({answered_at_}, std::move(request), hotline_timeout + call_times_[0]);
   if (outcome.socket) hotline_.emplace(std::move(*outcome.socket));
 }
 
@@ -173,8 +218,9 @@ void KeeperLine::sleep_until(Clock::time_point time, int bell) const {
 
 wire::Letter KeeperLine::send(wire::Letter letter, std::vector<wire::Member> relays) {
   take_news();
+  if (must_look_) return call(std::move(letter), std::move(relays));
   if (hotline_) hotline_->send(letter);
-  const Clock::time_point deadline = Clock::now() + hotline_timeout;
+  const Clock::time_point deadline = Clock::now() + hotline_timeout + call_time();
   while (auto answer = read_hotline(deadline)) {
     if (answer->greeting.verdict == wire::Verdict::busy)
       return call(std::move(letter), std::move(relays));
@@ -190,8 +236,8 @@ wire::Letter KeeperLine::ask(Request request, std::uint64_t index, std::string r
   letter.greeting.target_rank = letter.greeting.job_size = relays.job_size;
   wire::Letter answer = send(std::move(letter), std::move(relays.members));
   const std::uint64_t life = answer.greeting.sender.life;
-  if (keepers_life_ != 0 && life != keepers_life_) throw KeeperRestarted();
-  keepers_life_ = life;
+  const std::uint64_t earlier = std::exchange(keepers_life_, life);
+  if (earlier != 0 && life != earlier) throw KeeperRestarted(answered_at_);
   return answer;
 }
 

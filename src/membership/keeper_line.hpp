@@ -1,7 +1,10 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <functional>
+#include <future>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,6 +17,7 @@
 #include "membership/lifelines.hpp"
 #include "membership/relays.hpp"
 #include "membership/request.hpp"
+#include "wire/view_report.hpp"
 
 namespace landfall::membership {
 
@@ -50,6 +54,13 @@ class KeeperLine {
                    Relays relays = {});
   /// Where the keeper last answered a direct call. All zeros if it has not.
   [[nodiscard]] const wire::Endpoint& answered_at() const { return answered_at_; }
+  /// How long a call takes, at least.
+  [[nodiscard]] Clock::duration call_time() const { return std::ranges::min(call_times_); }
+  /// Of the keeper that has just answered. Calls stay with one that is sure. Otherwise they look
+  /// for another now and then, all ranks in the same order.
+  void note_standing(wire::KeepersWord::Standing standing);
+  /// The next call tries every other address before the one that last answered.
+  void pass_over();
 
   /// Tries to open one, if there is none and the keeper has just accepted a direct call.
   void keep_hotline();
@@ -67,16 +78,23 @@ class KeeperLine {
                           Clock::duration timeout, std::vector<wire::Member> relays = {});
   std::optional<wire::Letter> read_hotline(Clock::time_point deadline);
   void drop_hotline();
-  [[nodiscard]] std::vector<HostSlot> places() const;
+  void read_folder();
   bootstrap::Endpoints resolve();
 
   std::string addresses_;
   std::string job_dir_;  ///< If it is set, the folder has the addresses.
+  std::future<std::optional<std::string>> folders_answer_;
   std::function<bool()> is_unwanted_;
   bootstrap::Resolver resolver_;
   bootstrap::RpcLoop rpc_;
   Clock::duration timeout_;
   wire::Endpoint answered_at_{};
+  wire::Endpoint tried_first_{}, tried_last_{}, sure_at_{};
+  bool must_look_ =
+      true;  ///< The next request goes by a call, and to addresses that are read anew.
+  std::optional<Clock::time_point> next_look_;
+  std::array<Clock::duration, 2> call_times_{};
+  wire::Run run_{};                ///< Of the last caller.
   std::uint64_t direct_life_ = 0;  ///< The keeper that answered the last call, if directly.
   Lifeline lifeline_;
   std::optional<Hotline> hotline_;

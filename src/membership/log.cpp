@@ -30,24 +30,37 @@ void Log::append(const std::function<std::optional<Entry>()>& decide) {
   }
 }
 
+Roster Log::processes_to_end(Entry::Kind kind, const Job& job, std::span<const Rank> ranks) const {
+  // A close says nothing about success, so it may yet turn out that the process has failed.
+  const bool takes_the_closed = kind == Entry::Kind::retire && &job == &jobs().back();
+  Roster processes;
+  for (const Rank rank : ranks) {
+    if (rank >= job.size() || job.roster()[rank].is_vacancy()) continue;
+    if (takes_the_closed || job.is_held(rank)) processes.push_back(job.roster()[rank]);
+  }
+  return processes;
+}
+
 bool Log::end_ranks(Entry::Kind kind, std::span<const Rank> ranks) {
   refresh();
   // They are chosen once, so that a replacement which gets in first is not ended in their place.
   Entry entry{kind};
-  for (const Job& job : jobs()) {
-    for (const Rank rank : ranks) {
-      if (rank < job.size() && job.is_held(rank)) entry.members.push_back(job.roster()[rank]);
-    }
-  }
+  for (const Job& job : jobs())
+    std::ranges::copy(processes_to_end(kind, job, ranks), std::back_inserter(entry.members));
   if (entry.members.empty()) return false;
+  end(std::move(entry));
+  return true;
+}
+
+void Log::end(Entry entry) {
   append([&] {
-    std::erase_if(entry.members, [this](const wire::Member& member) {
+    std::erase_if(entry.members, [&](const wire::Member& member) {
       const Job& job = *find(member.run);
-      return !job.is_held(member.rank) || job.roster()[member.rank].life != member.life;
+      return job.roster()[member.rank].life != member.life ||
+             (entry.kind == Entry::Kind::finish && !job.is_held(member.rank));
     });
     return entry.members.empty() ? std::nullopt : std::optional(entry);
   });
-  return true;
 }
 
 void Log::close_vacancy(Rank rank) {

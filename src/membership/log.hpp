@@ -26,8 +26,13 @@ class Log : public History {
   /// must recognise its own entry's effect.
   void append(const std::function<std::optional<Entry>()>& decide);
   /// Makes one entry of that kind, `retire` or `finish`, for the processes that hold these ranks
-  /// now, in every job. Returns false if there are none.
+  /// now, in every job. In the newest job, `retire` also takes those that have finished. Returns
+  /// false if there are none.
   bool end_ranks(Entry::Kind kind, std::span<const Rank> ranks);
+  // Its two steps, for a caller that may have to repeat the second.
+  [[nodiscard]] Roster processes_to_end(Entry::Kind kind, const Job& job,
+                                        std::span<const Rank> ranks) const;
+  void end(Entry entry);
   /// Says that this rank of the newest job, if it is retired, will have no further process.
   void close_vacancy(Rank rank);
 

@@ -107,6 +107,12 @@ class Takeover {
   /// Before this process is in the log: returns once one rank has answered it and called it back.
   void make_contact() {
     call_the_roll();
+    if (roll_.is_outdated()) {
+      // Its log is an old copy, or another process has been quicker. It must write nothing.
+      if (!joiner_.options.spare) report_superseded(joiner_.self.rank);
+      joiner_.rpc.wait_for(log_period);
+      throw VacancyFilled();
+    }
     if (!is_too_late()) await_call_backs();
   }
 

@@ -9,13 +9,14 @@ namespace landfall::membership {
 /// What a call to the keeper asks for. It travels in the greeting's `is_retry`, and an index into
 /// the log in its `session`.
 enum class Request : std::uint8_t {
-  read,     ///< The answer's report has entries from that index on.
-  offer,    ///< The caller's report is an entry for that index.
-  report,   ///< A read by a rank, which brings a `ViewReport`.
-  wait,     ///< A read by a spare.
-  restore,  ///< A rank brings the entries from that index on, which a restarted keeper lacks.
-  stay,     ///< The connection becomes a hotline.
-  notice,   ///< From the keeper, on a hotline: its log has reached that index.
+  read,          ///< The answer's report has entries from that index on.
+  offer,         ///< The caller's report is an entry for that index.
+  report,        ///< A read by a rank, which brings a `ViewReport`.
+  wait,          ///< A read by a spare.
+  restore,       ///< A rank brings the entries from that index on, which a restarted keeper lacks.
+  stay,          ///< The connection becomes a hotline.
+  notice,        ///< From the keeper, on a hotline: there is news. See `Desk::notice`.
+  declare_dead,  ///< The operator states that the processes in the report are dead.
 };
 
 /// `proof` is the keeper's identity in an offer. Otherwise it is the digest of the sender's log up

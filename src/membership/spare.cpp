@@ -106,6 +106,7 @@ Rank await_vacancy(const Options& options) {
       const wire::Letter answer = keeper->ask(Request::wait, log.length());
       for (const Entry& entry : decode(answer.report, "the keeper's answer")) log.apply(entry);
       keeper->keep_hotline();
+      if (!answer.report.empty()) continue;  // There may be more.
     } catch (const KeeperUnreachable& error) {
       problem = error.what();
     } catch (const Exception& error) {

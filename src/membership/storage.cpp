@@ -2,25 +2,30 @@
 
 #include <algorithm>
 #include <mutex>
+#include <set>
+#include <thread>
 
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/failure.hpp"
 #include "membership/keeper_line.hpp"
+#include "membership/transcript.hpp"
 
 namespace landfall::membership {
 namespace {
 
-/// A founding of the largest job takes 2.5 MiB, and one answer carries 32 MiB at most.
-constexpr std::size_t most_members_in_a_read = 1 << 18;
+using namespace std::chrono_literals;
+
+/// In a job folder each is a file, and a keeper serves nobody else while it reads them.
+constexpr std::size_t most_entries_in_a_read = 256;
 
 /// Reads entries through `at` until it has none, or one answer would be full.
 template <typename At>
 std::vector<Entry> read_some(std::uint64_t from, At at) {
   std::vector<Entry> entries;
-  for (std::size_t members = 0; members < most_members_in_a_read;) {
+  for (std::size_t bytes = 0; bytes < piece_bytes && entries.size() < most_entries_in_a_read;) {
     std::optional<Entry> entry = at(from + entries.size());
     if (!entry) break;
-    members += 1 + entry->members.size() + entry->text.size() / sizeof(wire::Member);
+    bytes += entry->members.size() * sizeof(wire::Member) + entry->text.size();
     entries.push_back(std::move(*entry));
   }
   return entries;
@@ -81,12 +86,74 @@ class RemoteStorage final : public Storage {
   }
 
   void offer(std::uint64_t index, const Entry& entry) override {
+    // The keeper answers before it has the entry. So a refusal shows only in the index's staying
+    // free, and one look at that may come too early.
+    repeats_ = std::exchange(last_index_, std::nullopt) == index ? repeats_ + 1 : 0;
+    if (repeats_ > 3) {
+      line_.pass_over();
+      throw EntryRefused();
+    }
+    if (repeats_ > 1) std::this_thread::sleep_for(25ms);
     line_.ask(Request::offer, index, encode(entry), find_relays_());
+    last_index_ = index;
   }
 
  private:
   KeeperLine line_;
   std::function<Relays()> find_relays_;
+  std::optional<std::uint64_t> last_index_;
+  unsigned repeats_ = 0;
+};
+
+/// A job folder, for writers other than its keeper. The folder may be an old copy, and only a
+/// keeper can find that out from the ranks.
+class GuardedFolder final : public Storage {
+ public:
+  GuardedFolder(const std::string& path, std::function<std::unique_ptr<Storage>()> reach_keeper,
+                bool uses_views)
+      : folder_(path),
+        files_(path),
+        reach_keeper_(std::move(reach_keeper)),
+        uses_views_(uses_views) {}
+
+  std::vector<Entry> read(std::uint64_t from) override {
+    std::vector<Entry> entries = files_.read(from);
+    for (const Entry& entry : entries) {
+      if (entry.kind == Entry::Kind::view && !entry.members.empty())
+        runs_with_views_.insert(entry.members[0].run);
+    }
+    return entries;
+  }
+
+  void offer(std::uint64_t index, const Entry& entry) override {
+    const std::optional<std::string> keeper = folder_.read(keeper_file);
+    if (keeper && keeper->ends_with(or_no_keeper)) return files_.offer(index, entry);
+    if (!keeper && !needs_keeper(entry)) return files_.offer(index, entry);
+    try {
+      if (!keeper_) keeper_ = reach_keeper_();
+      keeper_->offer(index, entry);
+    } catch (const EntryRefused&) {
+      throw;
+    } catch (const KeeperUnreachable&) {
+      if (needs_keeper(entry)) throw;
+      files_.offer(index, entry);
+    }
+  }
+
+ private:
+  /// Only ranks that use views have copies of the log, with which the entry could clash.
+  [[nodiscard]] bool needs_keeper(const Entry& entry) const {
+    return uses_views_ || std::ranges::any_of(entry.members, [this](const wire::Member& member) {
+             return runs_with_views_.contains(member.run);
+           });
+  }
+
+  bootstrap::PrivateFolder folder_;
+  FolderStorage files_;
+  std::function<std::unique_ptr<Storage>()> reach_keeper_;
+  std::unique_ptr<Storage> keeper_;
+  bool uses_views_;
+  std::set<wire::Run> runs_with_views_;
 };
 
 }  // namespace
@@ -110,12 +177,15 @@ bool has_log(const Options& options) {
 
 std::shared_ptr<Storage> storage_of(const Options& options,
                                     const std::optional<wire::Secret>& secret,
-                                    std::function<Relays()> find_relays) {
-  if (uses_folder(options)) return storage_in_folder(options.job_dir);
+                                    std::function<Relays()> find_relays, bool uses_views) {
   if (!has_log(options))
     bootstrap::refuse("the job has no log: give its folder, or set LANDFALL_KEEPER");
-  return std::make_shared<RemoteStorage>(options, secret ? *secret : secret_of(options),
-                                         std::move(find_relays));
+  auto reach_keeper = [options, secret, find_relays = std::move(find_relays)] {
+    return std::make_unique<RemoteStorage>(options, secret ? *secret : secret_of(options),
+                                           find_relays);
+  };
+  if (!uses_folder(options)) return reach_keeper();
+  return std::make_shared<GuardedFolder>(options.job_dir, std::move(reach_keeper), uses_views);
 }
 
 }  // namespace landfall::membership

@@ -26,6 +26,10 @@ class Storage {
   virtual void offer(std::uint64_t index, const Entry& entry) = 0;
 };
 
+inline constexpr const char* advice_on_missing_ranks =
+    "The missing ranks may be working on with another keeper. Check their hosts, and once you know "
+    "that their processes have ended, say so with `landfall retire --dead`";
+
 /// The keeper has not answered. Unlike a storage's other failures, this one may pass.
 class KeeperUnreachable : public Exception {
  public:
@@ -33,12 +37,24 @@ class KeeperUnreachable : public Exception {
       : Exception(ErrorCode::join_failed, message) {}
 };
 
+/// The keeper does not take an entry, since it cannot tell that its log is the job's.
+class EntryRefused : public KeeperUnreachable {
+ public:
+  EntryRefused()
+      : KeeperUnreachable(std::string("the job's keeper hears too few of the ranks to be sure of "
+                                      "its log, as after a restart of the keeper. ") +
+                          advice_on_missing_ranks) {}
+};
+
 /// Another keeper has answered than before, so what has been read of the log may no longer hold.
 class KeeperRestarted : public Exception {
  public:
-  KeeperRestarted()
+  explicit KeeperRestarted(const wire::Endpoint& at)
       : Exception(ErrorCode::join_failed,
-                  "the job's keeper was restarted while this process was using its log") {}
+                  "the job's keeper was restarted while this process was using its log"),
+        at(at) {}
+
+  wire::Endpoint at;  ///< Where the new one listens, if that is known.
 };
 
 /// A file for each entry, in a job folder. Threads may share it.
@@ -52,9 +68,10 @@ bool uses_folder(const Options& options);
 bool has_log(const Options& options);
 /// That of the job which `options` name. Throws if the job has no log.
 /// Without a `secret`, it reads the secret file. `find_relays` is asked before each call to a
-/// keeper.
+/// keeper. If a job folder names a keeper that runs by itself, entries are offered to that. With
+/// `uses_views`, or once the log has a view, they are not written while it is down.
 std::shared_ptr<Storage> storage_of(
     const Options& options, const std::optional<wire::Secret>& secret = {},
-    std::function<Relays()> find_relays = [] { return Relays{}; });
+    std::function<Relays()> find_relays = [] { return Relays{}; }, bool uses_views = false);
 
 }  // namespace landfall::membership

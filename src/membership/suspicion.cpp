@@ -8,6 +8,18 @@ namespace {
 
 constexpr unsigned incidents_to_convict = 3;
 
+std::size_t count_hosts(const Roster& processes) {
+  std::set<decltype(wire::Endpoint::address)> hosts;
+  for (const wire::Member& process : processes) hosts.insert(process.endpoint.address);
+  return hosts.size();
+}
+
+/// By hosts, unless the job has only one.
+bool are_most_of(const Roster& all, const Roster& some) {
+  const std::size_t hosts = count_hosts(all);
+  return hosts > 1 ? 2 * count_hosts(some) > hosts : 2 * some.size() > all.size();
+}
+
 }  // namespace
 
 void Suspicion::count(const Job& job, std::span<const Break> breaks, Clock::time_point now) {
@@ -37,26 +49,39 @@ Suspicion::Case Suspicion::case_against(const wire::Member& process, Clock::dura
           process.rank};
 }
 
-std::vector<wire::Member> Suspicion::judge(const Job& job, const std::vector<Break>& breaks,
-                                           Clock::time_point now, Clock::duration apart) {
-  if (counted_view_ < job.view().number) count(job, breaks, now);
+std::map<Rank, Suspicion::Case> Suspicion::causes_of(const Job& job, std::span<const Break> breaks,
+                                                     Clock::duration apart) {
   std::map<Rank, Case> cases;
-  std::set<Rank> causes;
+  std::map<Rank, Case> causes;
   for (const Break& each : breaks) {
     for (const Rank rank : {each.from, each.to}) {
       if (!cases.contains(rank)) cases[rank] = case_against(job.roster()[rank], apart);
     }
-    causes.insert(std::max(cases[each.from], cases[each.to]).rank);
+    const Case& cause = std::max(cases[each.from], cases[each.to]);
+    causes[cause.rank] = cause;
   }
+  return causes;
+}
+
+std::vector<wire::Member> Suspicion::judge(const Job& job, const std::vector<Break>& breaks,
+                                           Clock::time_point now, Clock::duration apart) {
+  Suspicion with_these = *this;
+  if (counted_view_ < job.view().number) with_these.count(job, breaks, now);
+  const std::map<Rank, Case> causes = with_these.causes_of(job, breaks, apart);
+  Roster culprits;
+  for (const auto& cause : causes) culprits.push_back(job.roster()[cause.first]);
+  // A fault that would take so many culprits has hit all alike, as an outage of the network does.
+  if (are_most_of(job.holders(), culprits)) return {};
+  *this = std::move(with_these);
+
   std::vector<wire::Member> convicts;
   std::set<std::uint64_t> surely_at_fault;
-  for (const Rank rank : causes) {
-    if (cases[rank].incidents < incidents_to_convict) continue;
+  for (const auto& [rank, cause] : causes) {
+    if (cause.incidents < incidents_to_convict) continue;
     convicts.push_back(job.roster()[rank]);
     // Of a pair that has failed only with each other, the wrong one may go. The other keeps its
     // record, so it goes at its next break, and costs the job no second partner.
-    if (cases[rank].partner_hosts > 1 || cases[rank].partners > 1)
-      surely_at_fault.insert(convicts.back().life);
+    if (cause.partner_hosts > 1 || cause.partners > 1) surely_at_fault.insert(convicts.back().life);
   }
   for (auto& [life, blames] : blames_)
     std::erase_if(blames,

@@ -48,6 +48,9 @@ class Suspicion {
 
   void count(const Job& job, std::span<const Break> breaks, Clock::time_point now);
   Case case_against(const wire::Member& process, Clock::duration apart);
+  /// The end of each break that is taken for its cause.
+  std::map<Rank, Case> causes_of(const Job& job, std::span<const Break> breaks,
+                                 Clock::duration apart);
 
   std::uint64_t counted_view_ = 0;
   // Since the last commit.

@@ -36,8 +36,10 @@ Ruling ask_the_log(const detail::ViewAgent& agent, membership::Relays relays, in
                    std::string_view cause, Clock::time_point end) try {
   if (!membership::has_log(agent.job)) return {status};
   const auto enter = [job = agent.job, secret = agent.secret, self = agent.self, status,
-                      cause = std::string(cause), relays = std::move(relays)] {
-    membership::Log log(membership::storage_of(job, secret, [&] { return relays; }));
+                      cause = std::string(cause), relays = std::move(relays),
+                      uses_views = agent.has_reported()] {
+    membership::Log log(membership::storage_of(
+        job, secret, [&] { return relays; }, uses_views));
     if (membership::enter_abort(log, self, status, cause)) return Ruling{status};
     if (log.abort()) return Ruling{static_cast<int>(log.abort()->number), /*is_first=*/false};
     return Ruling{.status = status, .is_a_rank = false};

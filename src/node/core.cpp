@@ -196,7 +196,8 @@ Core::Core(const Options& options, bootstrap::Membership membership, ReadyQueue&
       users_queue(queue),
       queue(queue.shared_state()),
       copy_budget(std::make_shared<CopyBudget>(options.copy_budget_bytes, this->queue)),
-      views(*this, way_to_keeper(options), membership.secret, membership.roster[rank]),
+      views(*this, way_to_keeper(options), membership.secret, membership.roster[rank],
+            std::move(membership.entries)),
       loop(setup_for(options, std::move(membership)), *this->queue) {
   memory::catch_faults();
 }

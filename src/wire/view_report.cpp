@@ -18,8 +18,12 @@ struct Header {
   std::uint16_t is_ready = 0;
   std::uint32_t has_commit = 0;
   Legacy legacy{};
+  std::uint64_t keeper = 0;
+  std::uint64_t term = 0;
+  std::uint32_t is_settling = 0;
+  std::uint32_t call_ms = 0;
 };
-static_assert(sizeof(Header) == 80);
+static_assert(sizeof(Header) == 112);
 
 std::vector<Rank> take_ranks(std::string_view& bytes, std::size_t count) {
   std::vector<Rank> ranks(count);
@@ -40,7 +44,11 @@ std::string encode(const ViewReport& report) {
                       report.is_over,
                       report.is_ready,
                       report.commit.has_value(),
-                      report.legacy};
+                      report.legacy,
+                      report.keeper,
+                      report.term,
+                      report.is_settling,
+                      report.call_ms};
   std::string bytes;
   append(bytes, bytes_of(header));
   append(bytes, std::as_bytes(std::span(report.unreachable)));
@@ -65,7 +73,11 @@ std::optional<ViewReport> decode_view_report(std::string_view bytes) {
                     take_ranks(bytes, header.broken),
                     header.has_commit != 0 ? std::optional(header.commit) : std::nullopt,
                     std::string(bytes),
-                    header.legacy};
+                    header.legacy,
+                    header.keeper,
+                    header.term,
+                    header.is_settling != 0,
+                    header.call_ms};
 }
 
 }  // namespace landfall::wire

@@ -7,18 +7,43 @@
 #include <vector>
 
 #include "landfall/types.hpp"
+#include "wire/layout.hpp"
+#include "wire/member.hpp"
 
 namespace landfall::wire {
 
-/// The log with which a rank saw an earlier keeper end. No rank can have been given more.
+using HostAddress = decltype(Endpoint::address);
+
+/// What a rank knows of the keeper that it followed before the present one.
 struct Legacy {
-  std::uint64_t heir = 0;  ///< The identity of the one keeper that may rely on this, or 0.
+  // The entries with which the rank saw it end, or zeros. No rank can have relied on more.
   std::uint64_t length = 0;
   std::uint64_t digest = 0;
-  std::uint64_t holders = 0;  ///< How many processes hold ranks in that log.
+  std::uint64_t holders = 0;  ///< How many processes hold ranks after those.
+  HostAddress spared_host{};  ///< From its last `KeepersWord`.
 
   bool operator==(const Legacy&) const = default;
 };
+
+/// The answer to a report begins with this. The entries that the rank lacks follow it.
+struct KeepersWord {
+  enum class Standing : std::uint32_t {
+    gathering,  ///< It lacks only the pledges of processes that have had no view yet.
+    unsure,     ///< It lacks that of a member, so its log may be an old one.
+    cut_off,    ///< It hears too few of the ranks to do what is due.
+    sure,
+  };
+
+  std::uint64_t term = 0;
+  std::uint64_t settled = 0;  ///< So many of the job's entries will outlive this keeper.
+  /// The keeper's own address, if it settles nothing with the ranks there alone. Otherwise zeros.
+  HostAddress spared_host{};
+  Standing standing = Standing::gathering;
+  std::uint32_t abort_status = 0;  ///< 0 unless the launch has been aborted.
+
+  bool operator==(const KeepersWord&) const = default;
+};
+static_assert(Packed<KeepersWord> && sizeof(KeepersWord) == 40);
 
 /// What a rank tells the keeper. docs/design/views.md gives the format.
 struct ViewReport {
@@ -36,6 +61,10 @@ struct ViewReport {
   std::optional<std::uint64_t> commit{};  ///< A number to commit in that view.
   std::string note{};                     ///< What goes with it.
   Legacy legacy{};
+  std::uint64_t keeper = 0;   ///< The identity of the one to which the rank is pledged, or 0.
+  std::uint64_t term = 0;     ///< Of that pledge.
+  bool is_settling = false;   ///< It waits only for the others to hear of the newest view.
+  std::uint32_t call_ms = 0;  ///< How long its calls to the keeper have lately taken.
 
   bool operator==(const ViewReport&) const = default;
 };

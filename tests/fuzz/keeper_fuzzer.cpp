@@ -40,7 +40,11 @@ class Callers {
       for (const Entry& entry : decode(desk_.answer(read.greeting, now_ + 1h).report, "the answer"))
         copy.apply(entry);
     }
-    if (!desk_.log().begins_with(copy.length(), copy.digest(copy.length()))) std::abort();
+    for (std::size_t index = 0; index < desk_.log().jobs().size(); ++index) {
+      const Transcript& own = desk_.log().jobs()[index].transcript();
+      if (!copy.jobs().at(index).transcript().begins_with(own.length(), own.digest(own.length())))
+        std::abort();
+    }
   }
 
   [[nodiscard]] const Job& job() const {
@@ -48,11 +52,12 @@ class Callers {
   }
 
   wire::Letter some_letter() {
-    const auto request = script_.one_in(2) ? Request::report : Request(script_.below(8));
-    const std::uint64_t length = desk_.log().length();
+    const auto request = script_.one_in(2) ? Request::report : Request(script_.below(9));
+    const Transcript& copy = job().transcript();
+    const std::uint64_t length = request == Request::offer ? desk_.log().length() : copy.length();
     wire::Letter letter = make_request(request, script_.mostly(length));
     letter.greeting.target_life =
-        script_.mostly(request == Request::offer ? identity : desk_.log().digest(length));
+        script_.mostly(request == Request::offer ? identity : copy.digest(length));
     letter.greeting.sender = some_member();
     letter.report = request == Request::report ? encode(some_report()) : encode(some_entry());
     if (script_.one_in(32)) letter.report.resize(script_.below(256));
@@ -92,7 +97,9 @@ class Callers {
             .commit = script_.one_in(4)
                           ? std::optional(script_.mostly<std::uint64_t>(script_.below(4)))
                           : std::nullopt,
-            .legacy = {script_.pick<std::uint64_t>({0, identity}), 0, 0, script_.below(4)}};
+            .legacy = {script_.below(2), job().transcript().digest(1), script_.below(4)},
+            .keeper = script_.mostly(identity),
+            .term = script_.mostly<std::uint64_t>(1)};
   }
 
   std::vector<Rank> some_ranks() {
@@ -102,7 +109,7 @@ class Callers {
   }
 
   sim::Choices script_;
-  Desk desk_{storage_for_keeper({}), identity, script_.pick({0s, 5s})};
+  Desk desk_{storage_for_keeper({}), identity, {script_.pick({0s, 5s}), script_.one_in(2)}};
   Clock::time_point now_{1h};
   Job no_job_{Roster(1)};
 };

@@ -71,6 +71,42 @@ TEST(Retire, EndsALiveRankEverywhereAndLetsAReplacementIn) {
   job.restart(1);
 }
 
+/// Each rank marks "replaced" when it is told so.
+void start_ranks_without_views(Scenario& job) {
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    const Node node = Node::join(by_host_list(options, three_hosts), queue);
+    node.on_peer_event([&](const PeerEvent& event) {
+      if (event.kind == PeerEvent::Kind::replaced) job.mark("replaced");
+    });
+    job.linger("joined");
+  });
+  job.await("joined", 3);
+}
+
+TEST(Retire, IsHeardOnceTheKeeperReachesTheRanksAgain) {
+  Scenario job({.ranks = 3, .own_networks = true});
+  const HostsKeeper keeper(job);
+  start_ranks_without_views(job);
+  for (const Rank rank : {0, 1, 2}) cut_from_keeper(job, rank);
+  EXPECT_THAT([&] { retire_at_keeper(job, 2); },
+              ThrowsMessage<std::exception>(HasSubstr("none of the other ranks")));
+  launch::run_command(job.processes().on_switch({"ip", "route", "flush", "type", "blackhole"}));
+  job.await("replaced");
+  job.kill({0, 1, 2});
+}
+
+TEST(Retire, OfAllRanksIsHeardByThem) {
+  Scenario job({.ranks = 2});
+  job.start([&](Node& node) {
+    const Inbox<PeerEvent> events;
+    node.on_peer_event(events);
+    job.mark("joined");
+    await_event(events, PeerEvent::Kind::replaced, node.rank());
+  });
+  job.await("joined", 2);
+  launch::run_command({landfall_command(), "retire", job.processes().job_dir(), "--ranks=0-1"});
+}
+
 TEST(Replacement, IsReportedReadyOnlyOnceItsJoinCanReturn) {
   Scenario job({.ranks = 3});
   job.start([&](Node& node) {

@@ -80,6 +80,13 @@ TEST_F(Suspicions, SpareAHubThatTalksToEveryRankOfABadHost) {
   EXPECT_THAT(retired_after(6s, breaks), ElementsAre(0, 1, 2));
 }
 
+TEST_F(Suspicions, FallOnNobodyWhenAllAreHitAlike) {
+  const std::vector<Suspicion::Break> outage{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}};
+  for (int incident = 0; incident < 5; ++incident)
+    EXPECT_THAT(retired_after(6s, outage), IsEmpty());
+  EXPECT_THAT(retired_after(6s, 0, 1), IsEmpty());
+}
+
 TEST_F(Suspicions, CountOneFaultOnceAndEndAtACommit) {
   for (int view = 0; view < 9; ++view) EXPECT_THAT(retired_after(50ms, 0, 1), IsEmpty());
   EXPECT_THAT(retired_after(6s, 0, 1), IsEmpty());
@@ -123,16 +130,17 @@ TEST(LogFormat, RefusesARosterOutOfOrderOrOfTwoRuns) {
 TEST(Decisions, AreNoneThatTheLogWouldIgnore) {
   Job job(founders());
   job.apply(Kind::replace, process(1, 2));
-  Arbiter arbiter(job, /*saw_founding=*/true);
+  Arbiter arbiter(job);
   wire::Member misdated = process(1, 2);
   misdated.generation = 1;
   arbiter.note_crash(misdated);
   EXPECT_FALSE(arbiter.decide({}, {}));
 
   const auto storage = storage_for_keeper({});
-  Desk desk(storage, 1);
+  Desk desk(storage, 1, {.is_launchers = true});
   storage->offer(0, {Kind::found, founders()});
-  wire::Letter report = make_request(Request::report, 0, 0, encode(wire::ViewReport{.commit = 1}));
+  wire::Letter report = make_request(Request::report, 0, 0,
+                                     encode(wire::ViewReport{.commit = 1, .keeper = 1, .term = 1}));
   report.greeting.sender = process(0);
   desk.take(report, {});
   storage->offer(1, {Kind::found, founders()});

@@ -46,8 +46,10 @@ void cut_from_keeper(Scenario& job, Rank rank) {
       processes.on_switch({"ip", "route", "add", "blackhole", processes.address(rank)}));
 }
 
-void retire_at_keeper(Scenario& job, Rank rank) {
-  launch::run_command(on_switch(job, {"retire", "--ranks", std::to_string(rank)}));
+void retire_at_keeper(Scenario& job, Rank rank, bool is_dead) {
+  launch::Command command{"retire", "--ranks", std::to_string(rank)};
+  if (is_dead) command.emplace_back("--dead");
+  launch::run_command(on_switch(job, command));
 }
 
 Options by_host_list(Options options, const std::string& hosts) {

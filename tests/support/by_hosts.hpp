@@ -32,8 +32,8 @@ class HostsKeeper {
 /// Drops all that the keeper's host sends to the rank.
 void cut_from_keeper(Scenario& job, Rank rank);
 
-/// Runs `landfall retire`.
-void retire_at_keeper(Scenario& job, Rank rank);
+/// Runs `landfall retire`, and throws if that fails.
+void retire_at_keeper(Scenario& job, Rank rank, bool is_dead = false);
 
 /// A rank's options, with these lines of a hosts file in place of the job folder.
 Options by_host_list(Options options, const std::string& hosts);

@@ -2,7 +2,9 @@
 
 #include <filesystem>
 
+#include "membership/keeper_line.hpp"
 #include "membership/log.hpp"
+#include "membership/roll_call.hpp"
 #include "tests/views/views.hpp"
 
 namespace landfall::test {
@@ -161,7 +163,15 @@ TEST_F(Views, EndOnALossWhileTheKeeperIsDown) {
   auto first = next_views();
   nodes.stop_keeper();
   const auto waiting = until_its_end(first[0]);
-  retire(1);
+  EXPECT_THAT([&] { retire(1); }, testing::ThrowsMessage<std::exception>(HasSubstr("keeper")));
+  // The fence that the command would send, if it could know that the folder is no old copy.
+  const Options job{.job_dir = nodes.job_dir()};
+  const auto founders = membership::storage_of(job)->read(0).front().members;
+  bootstrap::RpcLoop rpc(membership::secret_of(job));
+  rpc.call({founders[0].endpoint},
+           membership::make_fence(wire::vacancy_after(founders[1]), 0, 3, {}), 10s,
+           [](const bootstrap::Outcome&) {});
+  rpc.finish_calls();
   EXPECT_THAT(waiting.wait().error.message, HasSubstr("view 1 is over: rank 1"));
 }
 

@@ -250,7 +250,9 @@ TEST(ViewFaults, AKeeperThatHasLostItsLogMakesNoViewUntilAllHaveVouched) {
   for (const Rank rank : {0, 1}) job.reset_connections(rank);
   keeper.restart();
   job.await("refused", 2);
-  retire_at_keeper(job, 2);
+  EXPECT_THAT([&] { retire_at_keeper(job, 2); },
+              testing::ThrowsMessage<std::exception>(HasSubstr("Check their hosts")));
+  retire_at_keeper(job, 2, /*is_dead=*/true);
   job.mark("retired");
 }
 

@@ -56,17 +56,82 @@ std::vector<Rank> parse_ranks(const std::string& text, Rank size) {
   return ranks;
 }
 
-/// Has `write` make an entry in a running job's log, and tells the ranks.
-void enter(const std::string& job_dir, const std::function<void(membership::Log&)>& write) {
-  const Options job = reach_job(job_dir);
-  bootstrap::RpcLoop rpc(membership::secret_of(job));
-  membership::Log log(membership::storage_of(job));
-  log.refresh();
-  if (log.jobs().empty()) throw std::runtime_error("the job has not started: its log is empty");
-  write(log);
-  // The job may have no keeper to do this.
-  for (membership::Announcer announcer(log, rpc); announcer.take_turn();) rpc.wait_for(10ms);
-}
+/// A running job's log, for a command that adds to it.
+class Scribe {
+ public:
+  explicit Scribe(const std::string& job_dir) : job_(reach_job(job_dir)) {
+    log_.refresh();
+    if (log_.jobs().empty()) throw std::runtime_error("the job has not started: its log is empty");
+  }
+
+  void abort(int code, const std::string& cause) {
+    membership::enter_abort(log_, {}, code, cause);
+    membership::call_to_abort(rpc_, log_);
+    rpc_.finish_calls();
+  }
+
+  void retire(const std::string& list, bool are_dead) {
+    const membership::Job& newest = log_.jobs().back();
+    const std::vector<Rank> ranks = parse_ranks(list, newest.size());
+    // They are chosen once, so that a replacement which gets in first is not ended in their place.
+    std::vector<membership::Roster> by_stage;
+    for (const membership::Job& stage : log_.newest_jobs()) {
+      by_stage.push_back(log_.processes_to_end(membership::Entry::Kind::retire, stage, ranks));
+      if (are_dead) declare_dead(stage, ranks);
+    }
+    // A keeper that has just started may be about to hear from the ranks.
+    const Clock::time_point end =
+        Clock::now() + membership::idle_report_period(newest.size()) + patience;
+    while (!try_to_retire(by_stage.back())) {
+      if (Clock::now() >= end) throw membership::EntryRefused();
+      std::this_thread::sleep_for(100ms);
+    }
+    // A keeper may refuse for an earlier stage whose ranks have all gone, so that is no failure.
+    for (const membership::Roster& processes : by_stage) try_to_retire(processes);
+    tell_the_ranks(newest);
+  }
+
+ private:
+  static constexpr auto patience = 5s;
+
+  void declare_dead(const membership::Job& stage, const std::vector<Rank>& ranks) try {
+    membership::Roster dead;
+    for (const Rank rank : ranks) {
+      if (rank < stage.size()) dead.push_back(stage.roster()[rank]);
+    }
+    wire::Letter letter = membership::make_request(membership::Request::declare_dead, 0);
+    letter.enclose(dead);
+    membership::KeeperLine(job_, secret_).call(std::move(letter));
+  } catch (const membership::KeeperUnreachable&) {
+    return;  // If the job needs its keeper, the entry fails and says so.
+  }
+
+  bool try_to_retire(const membership::Roster& processes) try {
+    log_.end({membership::Entry::Kind::retire, processes});
+    return true;
+  } catch (const membership::EntryRefused&) {
+    return false;
+  }
+
+  /// The job may have no keeper to do this.
+  void tell_the_ranks(const membership::Job& job) {
+    const Clock::time_point end = Clock::now() + patience;
+    for (announcer_.take_turn(); !announcer_.has_told(job); announcer_.take_turn()) {
+      if (Clock::now() >= end) {
+        throw std::runtime_error(
+            "the job's log has the retirement, but none of the other ranks could be told of it. "
+            "Its keeper goes on trying. If it has none, run this command again");
+      }
+      rpc_.wait_for(10ms);
+    }
+  }
+
+  Options job_;
+  wire::Secret secret_ = membership::secret_of(job_);
+  membership::Log log_{membership::storage_of(job_, secret_)};
+  bootstrap::RpcLoop rpc_{secret_};
+  membership::Announcer announcer_{log_, rpc_, [](const membership::Job&) { return true; }};
+};
 
 }  // namespace
 
@@ -84,8 +149,13 @@ void add_keeper_command(CLI::App& app) {
   const CLI::Option* ignores =
       command->add_flag("--ignore-crashes")
           ->description("Leave a crashed rank to the parent that restarts or retires it");
+  // `landfall run` starts its own keeper in this way if the ranks have networks of their own.
+  const CLI::Option* of_launcher = command->add_flag("--of-launcher")->group("");
+  const auto min_ranks = std::make_shared<Rank>();
+  command->add_option("--min-ranks", *min_ranks)->group("");
   command->callback([=] {
-    keep(*job_dir, {*port, std::chrono::seconds(*wait), ignores->empty()});
+    keep(*job_dir,
+         {*port, std::chrono::seconds(*wait), ignores->empty(), !of_launcher->empty(), *min_ranks});
   });
 }
 
@@ -98,11 +168,9 @@ void add_retire_command(CLI::App& app) {
   command->add_option("--ranks", *ranks, "The ranks to retire, such as 3,8-11")
       ->type_name("LIST")
       ->required();
-  command->callback([=] {
-    enter(*job_dir, [&](membership::Log& log) {
-      log.end_ranks(membership::Entry::Kind::retire, parse_ranks(*ranks, log.jobs().back().size()));
-    });
-  });
+  const CLI::Option* dead = command->add_flag("--dead")->description(
+      "State that their processes have ended. If they have not, the job may split in two");
+  command->callback([=] { Scribe(*job_dir).retire(*ranks, !dead->empty()); });
 }
 
 void add_abort_command(CLI::App& app) {
@@ -115,9 +183,7 @@ void add_abort_command(CLI::App& app) {
       ->capture_default_str()
       ->check(CLI::Range(1, 255));
   command->add_option("--cause", *cause, "The reason, which the launcher prints");
-  command->callback([=] {
-    enter(*job_dir, [&](membership::Log& log) { membership::enter_abort(log, {}, *code, *cause); });
-  });
+  command->callback([=] { Scribe(*job_dir).abort(*code, *cause); });
 }
 
 }  // namespace landfall::cli

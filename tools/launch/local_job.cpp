@@ -93,18 +93,20 @@ void LocalJob::signal(Rank rank, int signal_number) {
 
 void LocalJob::start_keeper(const std::string& landfall_command, const Recovery& recovery) {
   if (!state_->star) {
-    state_->log.emplace(
-        Options{.job_dir = job_dir(),
-                .secret_file = variable("LANDFALL_SECRET_FILE"),
-                .interface = interface()},
-        membership::KeeperSettings{.replacement_time = recovery.replacement_time()});
+    state_->log.emplace(Options{.job_dir = job_dir(),
+                                .secret_file = variable("LANDFALL_SECRET_FILE"),
+                                .interface = interface()},
+                        membership::KeeperSettings{.replacement_time = recovery.replacement_time(),
+                                                   .is_launchers = true,
+                                                   .min_ranks = recovery.min_ranks});
     return;
   }
   state_->log.emplace(
       job_dir(),
       ProcessSpec{.command = on_switch(
                       {"/bin/sh", "-c", outlive_warnings, "landfall", landfall_command, "keeper",
-                       job_dir(), "--ignore-crashes",
+                       job_dir(), "--ignore-crashes", "--of-launcher",
+                       fmt::format("--min-ranks={}", recovery.min_ranks),
                        fmt::format("--await-restarts={}", recovery.replacement_time().count())}),
                   .environment = {{"LANDFALL_INTERFACE", interface()}},
                   .output = "/dev/null",

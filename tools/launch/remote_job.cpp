@@ -228,7 +228,10 @@ int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery) {
   folder.write(hosts_name, hosts);
   folder.write(secret_name, secret);
   LaunchLog log({.secret_file = guardian.job_dir() / secret_name, .job_id = id_of(launch)},
-                {spec.keeper_port, recovery.replacement_time()});
+                {.port = spec.keeper_port,
+                 .replacement_time = recovery.replacement_time(),
+                 .is_launchers = true,
+                 .min_ranks = recovery.min_ranks});
   folder.write(launch_name, fmt::format("{}\n{}\n{}", size, log.address(), id_of(launch)));
 
   Environment environment = spec.environment;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "bootstrap/join/registry.hpp"
@@ -20,6 +21,7 @@ struct Membership {
   std::uint64_t revoked_channels = 0;  ///< How many a replacement has yet to hear of.
   wire::Detours detours{};
   std::optional<wire::Endpoint> keeper{};  ///< See `Registry::keeper`.
+  std::string entries{};  ///< The job's part of the log so far, from `membership::join`.
 };
 
 /// Blocks until the roster is whole and, in a replacement, until the old process is fenced off.

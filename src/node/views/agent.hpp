@@ -21,14 +21,21 @@ class Core;
 /// starts. Any thread may make requests, and each completes once, through the ready queue.
 class ViewAgent {
  public:
-  /// `job` needs only what names the job and its keeper.
-  ViewAgent(Core& core, Options job, const wire::Secret& secret, const wire::Member& self)
-      : job(std::move(job)), secret(secret), self(self), core_(core) {}
+  /// `job` needs only what names the job and its keeper. `entries` are those that `join` has seen.
+  ViewAgent(Core& core, Options job, const wire::Secret& secret, const wire::Member& self,
+            std::string entries)
+      : job(std::move(job)),
+        secret(secret),
+        self(self),
+        core_(core),
+        entries_(std::move(entries)) {}
 
   void ask_for_view(Function<void(NextView)> callback);
   void commit(std::uint64_t view, Commit commit, Callback callback);
   /// Fails what is pending, and all later requests, with `closed`.
   void stop();
+  /// Whether a keeper has ever taken a report.
+  [[nodiscard]] bool has_reported() const { return has_reported_; }
 
   const Options job;
   const wire::Secret secret;
@@ -60,6 +67,8 @@ class ViewAgent {
   void ring();
 
   Core& core_;
+  std::string entries_;  ///< Until the thread takes them.
+  std::atomic<bool> has_reported_ = false;
   std::mutex mutex_;
   std::condition_variable changed_;
   Requests submitted_;

@@ -13,9 +13,10 @@ namespace {
 using namespace std::chrono_literals;
 using membership::Follower;
 using protocol::Engine;
+using Standing = wire::KeepersWord::Standing;
 
-/// No call takes longer, unless this process has been paused.
-constexpr Clock::duration longest_call = 3500ms;
+/// A call that is under way when requests have waited for `peer_timeout` gets so much longer.
+constexpr Clock::duration time_for_the_last_call = 2s;
 /// For a rank that waits on its hotline. The keeper counts only those that it still hears.
 constexpr Clock::duration sign_of_life_period = 250ms;
 
@@ -29,13 +30,18 @@ struct Stock {
 }  // namespace
 
 ViewAgent::Reporter::Reporter(ViewAgent& agent)
-    : agent_(agent), core_(agent.core_), follower_(agent.self, core_.size) {
+    : agent_(agent),
+      core_(agent.core_),
+      follower_(agent.self, membership::decode(std::exchange(agent.entries_, {}), "memory")) {
   if (core_.size == 1 && agent.job.keeper.empty() && agent.job.job_dir.empty()) {
     const auto storage = membership::storage_for_keeper({});
-    own_desk_.emplace(storage, 1);
-    storage->offer(0, {membership::Entry::Kind::found, {agent.self}});
+    own_desk_.emplace(storage, 1, membership::DeskSettings{.is_launchers = true});
+    storage->offer(0, follower_.job().transcript().at(0));
   } else if (membership::has_log(agent.job)) {
-    line_.emplace(agent.job, agent.secret, [&agent] { return agent.is_stopped_.load(); });
+    line_.emplace(agent.job, agent.secret, [this] {
+      return agent_.is_stopped_ ||
+             count_trouble() >= agent_.job.peer_timeout + time_for_the_last_call;
+    });
   }
   core_.command([&agent](Engine& engine) { engine.views().start([&agent] { agent.wake(); }); });
 }
@@ -60,9 +66,11 @@ void ViewAgent::Reporter::run() {
     if (has_news_ || Clock::now() >= next_call) {
       const auto before = std::pair(changes_, may_regroup_);
       const bool is_behind = send(*(sent = report));
+      answered_at_ = Clock::now();
       const bool is_busy = is_behind || !requests_.empty() || (is_view_over_ && trouble_ == 0s);
       if (has_hotline() && !is_behind) pause = std::max(busy_period, sign_of_life_period);
       next_call = Clock::now() + (is_busy ? pause : membership::idle_report_period(core_.size));
+      if (follower_.take_urge()) next_call = {};
       pause = std::min(2 * pause, busy_period);
       if (before != std::pair(changes_, may_regroup_)) next_look = {};
     }
@@ -84,10 +92,7 @@ bool ViewAgent::Reporter::sleep_until(Clock::time_point time) {
   agent_.changed_.wait_until(lock, time, [this] { return agent_.is_woken_ || agent_.is_stopped_; });
   if (eventfd_t rings = 0; std::exchange(agent_.is_woken_, false))
     ::eventfd_read(agent_.bell_.get(), &rings);
-  if (requests_.empty()) {
-    trouble_ = {};
-    if (!agent_.submitted_.empty()) answered_at_ = Clock::now();
-  }
+  if (requests_.empty()) counted_at_ = Clock::now();
   requests_.append(std::exchange(agent_.submitted_, {}));
   return !agent_.is_stopped_;
 }
@@ -150,40 +155,51 @@ wire::Letter ViewAgent::Reporter::call_keeper(wire::Letter call) {
 bool ViewAgent::Reporter::send(const wire::ViewReport& report) {
   Follower::Answer answer{};
   try {
-    answer = follower_.take(call_keeper(follower_.call_with(report)));
+    wire::ViewReport timed = report;
+    if (line_) timed.call_ms = static_cast<std::uint32_t>(line_->call_time() / 1ms);
+    answer = follower_.take(call_keeper(follower_.call_with(std::move(timed))));
   } catch (const Exception& error) {
     note_trouble(error.what());
     return false;
   }
-  if (answer == Follower::Answer::refused || answer == Follower::Answer::behind) {
+  if (answer != Follower::Answer::taken) {
+    if (line_ && answer == Follower::Answer::refused) line_->note_standing(Standing::cut_off);
     note_trouble(
         "the job's keeper does not have the log that this rank has followed, as after a restart "
         "of the keeper, and so cannot know who belongs to the job");
     return answer == Follower::Answer::behind;
   }
-  if (answer == Follower::Answer::unsure && (report.commit || !report.unreachable.empty())) {
-    note_trouble(
-        "the job's keeper was started after the job, and has not heard from every rank since, so "
-        "its log may be an old one. Retire the dead ranks with `landfall retire`");
-  } else {
+  agent_.has_reported_ = true;
+  const Standing standing = follower_.word().standing;
+  if (line_) line_->note_standing(standing);
+  if (standing == Standing::sure ||
+      (standing == Standing::gathering && !report.commit && report.unreachable.empty())) {
     trouble_ = {};
-    answered_at_ = Clock::now();
+    counted_at_ = Clock::now();
+  } else {
+    note_trouble(membership::EntryRefused().what());
   }
-  if (follower_.job() != nullptr) follow_log();
+  follow_log();
   return false;
 }
 
-void ViewAgent::Reporter::note_trouble(const std::string& why) {
+Clock::duration ViewAgent::Reporter::count_trouble() {
+  // It is called more often than that, unless this process has been paused.
+  const Clock::duration longest_step = 1s + membership::busy_report_period(core_.size);
   const Clock::time_point now = Clock::now();
-  trouble_ += std::min(now - std::exchange(answered_at_, now), longest_call);
-  if (trouble_ >= agent_.job.peer_timeout && !agent_.is_stopped_)
+  const Clock::duration step = std::min(now - std::exchange(counted_at_, now), longest_step);
+  const std::scoped_lock lock(agent_.mutex_);
+  return trouble_ = requests_.empty() && agent_.submitted_.empty() ? 0s : trouble_ + step;
+}
+
+void ViewAgent::Reporter::note_trouble(const std::string& why) {
+  if (count_trouble() >= agent_.job.peer_timeout && !requests_.empty() && !agent_.is_stopped_)
     fail_requests({ErrorCode::no_keeper, why});
 }
 
 void ViewAgent::Reporter::follow_log() {
-  if (const auto& abort = follower_.history().abort())
-    exit_for_abort(static_cast<int>(abort->number));
-  const membership::Job& job = *follower_.job();
+  if (const auto status = follower_.word().abort_status) exit_for_abort(static_cast<int>(status));
+  const membership::Job& job = follower_.job();
   if (!places_ || changes_ != job.changes()) {
     places_ = std::make_shared<const membership::Roster>(job.places());
     changes_ = job.changes();
@@ -233,6 +249,7 @@ void ViewAgent::Reporter::hand_over(const membership::ViewStart& start) {
 
 void ViewAgent::Reporter::fail_requests(const Error& error) {
   may_regroup_ = false;
+  trouble_ = {};
   agent_.fail(std::exchange(requests_, {}), error);
 }
 

@@ -31,6 +31,8 @@ class ViewAgent::Reporter {
   void follow_log();
   void settle_commits();
   void hand_over(const membership::ViewStart& view);
+  /// Adds the time for which requests have waited since the last call of this.
+  Clock::duration count_trouble();
   /// Fails the requests once such calls have filled `peer_timeout`.
   void note_trouble(const std::string& why);
   void fail_requests(const Error& error);
@@ -50,6 +52,7 @@ class ViewAgent::Reporter {
   bool is_view_over_ = false;
   bool has_news_ = false;  ///< On the hotline, since the last report.
   Clock::duration trouble_{};
+  Clock::time_point counted_at_ = Clock::now();
   Clock::time_point answered_at_{};  ///< Or last not answered.
 };
 

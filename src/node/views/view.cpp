@@ -4,6 +4,7 @@
 
 #include "landfall/node.hpp"
 #include "node/core.hpp"
+#include "node/inner_posts.hpp"
 #include "node/views/view_state.hpp"
 #include "protocol/base/view_channels.hpp"
 
@@ -74,8 +75,11 @@ const std::optional<Commit>& View::committed() const { return state_->committed;
 
 void View::commit(Commit commit, Callback callback) const {
   const auto core = state_->core;
-  if (commit.note.size() <= max_commit_note_bytes)
+  if (commit.note.size() <= max_commit_note_bytes) {
+    // So that a drain or `close` reports its failure.
+    if (!callback) callback = detail::begin_work(channel(), {});
     return core->views.commit(state_->number, std::move(commit), std::move(callback));
+  }
   core->refuse(std::move(callback), {}, ErrorCode::invalid_argument,
                fmt::format("a commit's note has {} bytes at most, not {}", max_commit_note_bytes,
                            commit.note.size()));

@@ -88,6 +88,12 @@ void Views::take_stock(std::span<const wire::Member> holders, bool is_asking,
   if (is_asking) end("it has asked for the next view");
   report.is_over = is_over_ && report.view == number_;
   report.peer_timeout_ms = static_cast<std::uint32_t>(context_.config.peer_timeout / 1ms);
+  // A commit waits for every member that has not closed.
+  for (const wire::Member& holder : report.commit && !is_asking ? holders : holders.first(0)) {
+    const Peer& peer = context_.peer(holder.rank);
+    if (!holder.is_vacancy() && peer.member.life == holder.life && peer.has_left)
+      report.closed.push_back(holder.rank);
+  }
   if (!is_over_) return;
   report.is_ready = is_asking && !has_operations();
   for (const wire::Member& holder : holders) {

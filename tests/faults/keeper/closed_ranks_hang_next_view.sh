@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V4, V11. Two of four ranks close, and the keeper is restarted. The others' next_view must give a view or an
 # error. CONTROL=1: the keeper is not restarted.
-# Known issue: next_view has given neither a view nor an error after .*s
 source "$(dirname "$0")/lib.sh"
 scenario <<'END'
 job = Job(4)

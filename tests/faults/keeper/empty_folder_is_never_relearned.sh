@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V11. The keeper is restarted on a job folder that has lost its log, but has its secret. It must learn the log from
 # the ranks. CONTROL=1: the first entry is left.
-# Known issue: the keeper runs and prints no warning, but next_view gave: no_keeper
 source "$(dirname "$0")/lib.sh"
 scenario <<'END'
 import glob

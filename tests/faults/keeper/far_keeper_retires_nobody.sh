@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V7, F16. The keeper's link has a round trip of 0.7 s, of the 2 s that are allowed, and a rank is stopped. The others
 # must get a view without it. CONTROL=1: the round trip is 0.1 s.
-# Known issue: s after rank .*was stopped, next_view had given .*pending
 source "$(dirname "$0")/lib.sh"
 scenario <<'END'
 job = Job(4, folder=True)

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V6, F16. Rank 0's link has a round trip of 0.7 s, of the 2 s that are allowed. Rank 3 is cut off from the other
 # ranks. Only rank 3 may be retired. CONTROL=1: the round trip is 0.1 s.
-# Known issue: ranks .*to .*reach each other and the keeper, but next_view gave
 source "$(dirname "$0")/lib.sh"
 scenario <<'END'
 job = Job(4, folder=True)

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V11. The keeper is restarted after the join, before the first next_view. The job must get its view.
 # CONTROL=1: it is restarted after the first view.
-# Known issue: three calls of next_view failed, with a keeper running and every rank
 source "$(dirname "$0")/lib.sh"
 scenario <<'END'
 job = Job(4)

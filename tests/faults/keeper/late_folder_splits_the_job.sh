@@ -2,7 +2,6 @@
 # V1, V6, V11. The keeper has retired ranks 0 and 1 behind a partition, and 2 and 3 have gone on. Its host is lost.
 # A new keeper is started on an empty job folder, on the side of 0 and 1, and an old copy is put back a second later.
 # It must not give them a view. CONTROL=1: the copy is put back before the keeper starts.
-# Known issue: ranks .*work in view .*and have committed .*but the retired
 source "$(dirname "$0")/lib.sh"
 scenario <<'END'
 job = Job(4, folder=True, keepers=2)

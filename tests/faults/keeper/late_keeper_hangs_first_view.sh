@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V4. The keeper of a job folder starts just after the ranks have joined, and one rank has nothing to do and closes.
 # The others' next_view must give a view or an error. CONTROL=1: the keeper starts first.
-# Known issue: next_view has given neither a view nor an error after .*s
 source "$(dirname "$0")/lib.sh"
 scenario <<'END'
 job = Job(4, folder=True)

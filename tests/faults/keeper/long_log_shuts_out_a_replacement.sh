@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V8, V4. A job with a folder has made 4,000 commits, and a rank is replaced. Opening a file takes the keeper 0.5 ms,
 # as on a network file system. The job must get its next view. CONTROL=1: 20 commits.
-# Known issue: next_view gave .*no_keeper the job.*s .*no_keeper the job.*s
 source "$(dirname "$0")/lib.sh"
 scenario <<'END'
 job = Job(3, folder=True)

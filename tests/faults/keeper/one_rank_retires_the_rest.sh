@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V6. Rank 3 is cut off from the other ranks, and asks for the first view while they still load their input. All
 # reach the keeper, so the three must go on. CONTROL=1: they ask as soon as rank 3 does.
-# Known issue: the cut-off rank got .*ok .*none.*and the three healthy ones
 source "$(dirname "$0")/lib.sh"
 scenario <<'END'
 job = Job(4)

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V14. Rank 2 is retired while it is cut off. The keeper is restarted, and just then the link heals and the retired
 # process calls abort. It must end only itself. CONTROL=1: it is killed instead.
-# Known issue: the retired process exited with .*and printed .*landfall.*: aborting
 source "$(dirname "$0")/lib.sh"
 scenario <<'END'
 job = Job(3)

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V13, I2. In a job without views, landfall retire runs while the keeper's host cannot reach the ranks, for 8 s. It
 # must fail, or else the retirement must take effect once the link is back. CONTROL=1: the link is not cut.
-# Known issue: landfall retire exited with .*and printed .*s after the link
 source "$(dirname "$0")/lib.sh"
 scenario <<'END'
 job = Job(3)

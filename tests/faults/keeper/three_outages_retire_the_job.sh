@@ -2,7 +2,6 @@
 # V6, V7. The whole network is out three times, for 7 s each, and the program commits nothing between. After each,
 # every rank reaches every other and passes a barrier. None is at fault, so all must stay members.
 # CONTROL=1: a commit follows each outage.
-# Known issue: after outage .*on a healed network, next_view gave .*ok .*none
 source "$(dirname "$0")/lib.sh"
 scenario <<'END'
 job = Job(6)

@@ -2,7 +2,6 @@
 # V11 (the first row of the table in keeper.md). The keeper is killed and started again. As soon as the ranks have called it, it is
 # killed again, and rank 3 with it. Both times the ranks see its connections close. The third keeper hears 3 ranks of 4, and must
 # retire rank 3 as usual. CONTROL=1: the second keeper lives for 4 s.
-# Known issue: s after the third keeper.*s start, the three ranks have no view:
 source "$(dirname "$0")/lib.sh"
 build ../keeper/rank
 scenario <<'END'

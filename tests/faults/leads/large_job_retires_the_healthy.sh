@@ -1,9 +1,7 @@
 #!/usr/bin/env bash
 # V6, V7. Of 512 ranks, the last is cut off from the others and asks for the next view, while they still compute. The keeper is down
 # meanwhile, and is started again. Only that one rank may be retired. CONTROL=1: the keeper stays up. RANKS sets another size.
-# Known issue: one rank of .*was cut off, and .*of the healthy ones were retired
 # Heavy: 512 ranks.
-# Rare: it showed in 7 runs of 10.
 source "$(dirname "$0")/lib.sh"
 build ../keeper/rank
 ulimit -n "$(ulimit -Hn)"

@@ -2,7 +2,6 @@
 # V5. The keeper runs on rank 0's host, with a hosts file. That one host drops off the network, rank 0 commits 2, and the
 # host dies. The operator starts a keeper elsewhere and retires the dead rank. If the commit succeeded, later views must give it.
 # CONTROL=1: the commit comes a second before the cut.
-# Known issue: commit .*gave .*ok.*; after the loss of that one host, the next view
 source "$(dirname "$0")/lib.sh"
 build ../keeper/rank
 scenario <<'END'

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V11. One keeper, with no folder, serves two stages. It is killed while the first runs, the second stage is started and waits for
 # it, and it is started again. Every rank lives. The first stage must go on from its commit. CONTROL=1: the second starts 4 s later.
-# Known issue: the second stage.*s join gave .*ok .*For .*s, with all ranks alive,
 source "$(dirname "$0")/lib.sh"
 build ../keeper/rank
 scenario <<'END'

@@ -2,7 +2,6 @@
 # V1, V5, V11. The keeper runs on rank 0's host, with a hosts file. That host is cut off, so rank 0 goes on alone, and commits 2 as
 # the only member. The host is rebooted, the cut heals, and the keeper and rank 0 are started again. Nobody retires anything by hand.
 # No later view may lack a commit that succeeded. CONTROL=1: the cut heals and only rank 0 is restarted.
-# Known issue: commit .*succeeded in view .*number, members, commit.*After the
 source "$(dirname "$0")/lib.sh"
 build ../keeper/rank
 scenario <<'END'

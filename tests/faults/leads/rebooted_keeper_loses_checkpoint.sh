@@ -2,7 +2,6 @@
 # K1, K3, V11. The keeper runs on rank 0's host, with a hosts file, and checkpoints go to a shared folder. The other hosts are suspended after
 # step 2, so rank 0 goes on alone and confirms step 4. Its host is rebooted, the keeper and rank 0 are started again, and the two wake.
 # The job must restore the confirmed step, or end so that a new one does. CONTROL=1: the keeper is not restarted, but only rank 0.
-# Known issue: step .*was confirmed, and the folder has .*checkpoint-.*After the
 source "$(dirname "$0")/lib.sh"
 build ../saves/saver
 scenario <<'END'

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V1, V6, V11. The keeper and ranks 0,1,2 are behind a cut, and go on. From the other side they look dead. The operator there
 # starts a keeper, and retires them as its error advises. Only one side may go on. CONTROL=1: nobody is retired by hand.
-# Known issue: `landfall retire` gave .*and .*Both sides went on: in view
 source "$(dirname "$0")/lib.sh"
 build ../keeper/rank
 scenario <<'END'

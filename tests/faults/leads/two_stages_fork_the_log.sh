@@ -2,7 +2,6 @@
 # V5, V11. Two stages run at once under one keeper with no folder. The first is paused for a second, in which all members of the second
 # commit 2 and the keeper is killed. The first wakes and commits, and the keeper is started again. Every rank lives, so the second
 # stage must go on from commit 2. CONTROL=1: nobody is paused.
-# Known issue: the first stage.*s commit gave .*ok.*For .*s, with all ranks alive, the
 source "$(dirname "$0")/lib.sh"
 build ../keeper/rank
 scenario <<'END'

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V4, V7 (views.md: such a rank "is retired once the others have waited about 15 s"). Rank 3's host loses its mount of the job folder
 # and its link to the keeper, and the keeper is restarted. The others must get a view or an error. CONTROL=1: no restart.
-# Known issue: ranks .*have neither a view nor an error after .*s.*Rank .*got
 source "$(dirname "$0")/lib.sh"
 build ../keeper/rank
 scenario <<'END'

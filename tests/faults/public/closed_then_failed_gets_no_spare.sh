@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V10, V13. Ranks started by hand, with a keeper and a spare. Rank 2 throws, which destroys its node,
 # and exits with 1. Its script then calls `landfall retire`. CONTROL=1: it is killed instead.
-# Known issue: the spare never took rank .*view .*has .*members.*; landfall retire
 source "$(dirname "$0")/lib.sh"
 build program
 how=throw; control && how="kill"

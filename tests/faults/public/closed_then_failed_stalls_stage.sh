@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V9 ("later stages start without it"). In the first of two stages, rank 2 throws. That destroys its
 # node, and it exits with 1 half a second later. CONTROL=1: it is killed instead.
-# Known issue: the job went on without rank .*but ended with .*: failed: rank .*of
 source "$(dirname "$0")/lib.sh"
 build program
 how=throw; control && how="kill"

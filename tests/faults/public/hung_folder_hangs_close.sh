@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # M14. The job folder's file server stops. 4 s later, ranks that have a view and nothing pending
 # close their nodes. That takes at most 6.8 s; the script allows 30. CONTROL=1: the keeper stops instead.
-# Known issue: close had not returned after .*s
 source "$(dirname "$0")/lib.sh"
 build program
 file_server shared

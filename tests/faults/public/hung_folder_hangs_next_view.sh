@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V4. The job folder's file server stops. next_view must complete, with a view or with no_keeper, in
 # 9 s; the script allows 30. CONTROL=1: the keeper stops instead.
-# Known issue: next_view had not completed after .*s, and nothing was logged: waits
 source "$(dirname "$0")/lib.sh"
 build program
 file_server shared

@@ -24,16 +24,17 @@ std::vector<Rank> members_of(const membership::ViewStart& view) {
 }  // namespace
 
 Program::Program(Stage& stage, Station& station, const protocol::Config& config,
-                 const membership::Roster& roster, KeeperHost& keeper, Witness& witness,
+                 const membership::Job& job, KeeperHost& keeper, Witness& witness,
                  Duration longest_task)
     : world_(stage.world),
       network_(stage.network),
       keeper_(keeper),
       witness_(witness),
       longest_task_(longest_task),
-      self_(roster[config.rank]),
-      size_(static_cast<Rank>(roster.size())),
-      process_(stage.network, station, config, roster) {
+      self_(job.roster()[config.rank]),
+      size_(job.size()),
+      process_(stage.network, station, config, job.roster()),
+      follower_(self_, membership::decode(job.transcript().bytes_from(0, SIZE_MAX), "")) {
   process_.post([](Engine& engine) { engine.views().start([] {}); });
   later(0s, [this] { take_stock(); });
   later(0s, [this] { chat(); });
@@ -69,9 +70,9 @@ void Program::take_stock() {
     }
     wire::ViewReport report = follower_.blank_report();
     if (commit_) report.commit = commit_->second;
-    if (const membership::Job* const job = follower_.job())
-      engine.views().take_stock(job->places(), may_regroup_, report);
-    if (is_asking_ || commit_ || report.is_over || world_.now() >= next_call_) {
+    engine.views().take_stock(follower_.job().places(), may_regroup_, report);
+    if (follower_.take_urge() || is_asking_ || commit_ || report.is_over ||
+        world_.now() >= next_call_) {
       later(world_.random.spread(100us, 20ms), [this, report] { call_keeper(report); });
     } else {
       later(look_period, [this] { take_stock(); });
@@ -103,7 +104,7 @@ void Program::call_keeper(const wire::ViewReport& report) {
 void Program::take_answer(const wire::Letter& answer) {
   if (follower_.take(answer) >= membership::Follower::Answer::behind) return;
   process_.post(
-      [places = follower_.job()->places(), ended = follower_.ended_view()](Engine& engine) {
+      [places = follower_.job().places(), ended = follower_.ended_view()](Engine& engine) {
         engine.views().follow_log(places);
         engine.views().end_up_to(ended, "the keeper says so");
       });

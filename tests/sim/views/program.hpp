@@ -24,8 +24,7 @@ class Program {
  public:
   /// It takes up to `longest_task` to ask for the next view.
   Program(Stage& stage, Station& station, const protocol::Config& config,
-          const membership::Roster& roster, KeeperHost& keeper, Witness& witness,
-          Duration longest_task);
+          const membership::Job& job, KeeperHost& keeper, Witness& witness, Duration longest_task);
 
   void note_keepers_end(const wire::Greeting& notice) { follower_.note_end(notice); }
   void close();
@@ -64,7 +63,7 @@ class Program {
   wire::Member self_;
   Rank size_;
   Process process_;
-  membership::Follower follower_{self_, size_};
+  membership::Follower follower_;
   membership::ViewStart view_;
   wire::ViewReport reported_;
   Time view_began_{};

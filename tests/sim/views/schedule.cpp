@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "membership/request.hpp"
 #include "tests/sim/scenario/joiner.hpp"
 #include "tests/sim/views/program.hpp"
 
@@ -24,12 +25,13 @@ class ViewJob {
       : world_(world), random_(world.random), stage_(world, size), longest_task_(longest_task) {
     config_.log_sink = [](LogLevel, std::string_view) {};
     config_.watched_each_way = random_.pick({2, 4});
-    keeper_.desk.emplace(storage_, 1, random_.pick<Duration>({0s, 1s}));
+    keeper_.desk.emplace(storage_, 1, membership::DeskSettings{random_.pick<Duration>({0s, 1s})});
     keeper_.loss_odds = random_.pick({0, 10});
     Entry founding;
     for (Rank rank = 0; rank < size; ++rank)
       founding.members.push_back({random_.next() | 1, 0, rank, endpoint_of(rank, 0)});
-    storage_->offer(0, founding);
+    keeper_.desk->take(make_request(membership::Request::offer, 0, 1, encode(founding)),
+                       world_.now());
     log_.refresh();
     for (const wire::Member& founder : founding.members) start(founder.rank, listen(founder));
     keep();
@@ -128,6 +130,7 @@ class ViewJob {
   }
 
   Outcome conclude() {
+    world_.after(30s, [this] { vouch_for_newcomers(); });
     for (Duration left = time_to_settle;
          left > 0s && (left > time_to_settle - 16s || !hangs().empty()); left -= 1s)
       world_.run_for(1s);
@@ -165,15 +168,28 @@ class ViewJob {
 
   void start(Rank rank, Station& station) {
     config_.rank = rank;
-    latest_[rank] = &programs_.emplace_back(stage_, station, config_, job().roster(), keeper_,
-                                            witness_, longest_task_);
+    latest_[rank] =
+        &programs_.emplace_back(stage_, station, config_, job(), keeper_, witness_, longest_task_);
   }
 
   void restart_keeper(const std::shared_ptr<membership::Storage>& storage, bool is_seen = true) {
     for (Program& program : programs_) {
-      if (is_seen) program.note_keepers_end(keeper_.desk->notice().greeting);
+      if (is_seen) program.note_keepers_end(keeper_.desk->notice(job().run()).greeting);
     }
     keeper_.desk.emplace(storage, 2);
+  }
+
+  /// If only processes that have had no view are left, the keeper cannot tell whether the members
+  /// have died or have gone over to another keeper. That takes the operator's word.
+  void vouch_for_newcomers() {
+    membership::Roster dead;
+    for (const Program& program : programs_) {
+      if (program.is_running() && program.view().number > 0) return;
+      if (!program.is_running()) dead.push_back(program.self());
+    }
+    wire::Letter letter = make_request(membership::Request::declare_dead, 0);
+    letter.enclose(dead);
+    keeper_.desk->take(letter, world_.now());
   }
 
   void keep() {

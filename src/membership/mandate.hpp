@@ -1,0 +1,104 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "membership/job.hpp"
+#include "wire/view_report.hpp"
+
+namespace landfall::membership {
+
+/// Whether an address belongs to the keeper's host.
+using OwnHost = std::function<bool(const wire::HostAddress&)>;
+
+/// A keeper's right to decide for one job, although other keepers may have come before it and may
+/// come after it. It makes no calls and reads no clock. See docs/design/views.md, and
+/// tests/model/keepers.pml.
+///
+/// A rank *pledges* itself to one keeper at a time, in rising terms. A keeper becomes *sure* of its
+/// log from pledges. A view or a commit counts only once it is *settled*: the members have it, and
+/// one of them is an *anchor*, without whose pledge no later keeper could become sure.
+class Mandate {
+ public:
+  enum class Origin : std::uint8_t {
+    launcher,  ///< No other keeper ever serves this job, so every entry is settled at once.
+    founding,  ///< The job was founded by a call to this keeper.
+    storage,   ///< It has read the job's log, which may be an old copy.
+    ranks,     ///< Ranks have had to give it some of that.
+  };
+
+  /// `job` must outlive this object.
+  Mandate(const Job& job, std::uint64_t identity, Origin origin, OwnHost is_own);
+
+  /// `sender` holds its rank, and has the first `length` entries. Returns whether the report is a
+  /// pledge to this keeper. Nothing else may be acted on.
+  bool take(const wire::Member& sender, std::uint64_t length, const wire::ViewReport& report,
+            Clock::time_point now);
+  void note_lost_entries();
+  /// The process has certainly ended. If the operator says so, its pledge is not awaited either.
+  void note_death(const wire::Member& process, bool is_operators_word);
+  /// The process has answered the keeper's call, or its host has refused that.
+  void note_call(const wire::Member& process, bool has_answered, Clock::time_point now);
+  /// Takes in what has been noted, and the job as it is now.
+  void review();
+
+  /// What may be entered of the arbiter's decision.
+  std::optional<Entry> permit(std::optional<Entry> decision, Clock::time_point now);
+  /// Whether another writer's entry may be added. `has_waited` says that the keeper has served for
+  /// so long that it would have heard from ranks that use views.
+  bool admit(const Entry& entry, bool has_waited, Clock::time_point now);
+  /// Processes whose answer or refusal could end a wait.
+  [[nodiscard]] std::vector<wire::Member> doubts(Clock::time_point now) const;
+
+  [[nodiscard]] bool is_sure() const { return is_sure_; }
+  [[nodiscard]] bool was_sure() const { return was_sure_; }
+  /// Whether ranks that have not asked may be told whom the log has ended.
+  [[nodiscard]] bool may_announce() const;
+  [[nodiscard]] wire::KeepersWord word() const;
+  /// How much of the log a successor must have, if this keeper ends now.
+  [[nodiscard]] std::uint64_t binding_length() const;
+
+ private:
+  struct Pledge {
+    std::uint64_t length = 0;
+    Clock::time_point heard_at{};
+    wire::Legacy legacy{};
+  };
+
+  [[nodiscard]] std::uint64_t settled() const;
+  [[nodiscard]] bool is_dead(const wire::Member& process) const;
+  [[nodiscard]] bool is_heard(const wire::Member& anchor, Clock::time_point now) const;
+  [[nodiscard]] bool are_anchors_dead() const;
+  [[nodiscard]] bool has_an_anchor() const;
+  [[nodiscard]] bool spans_two_other_hosts() const;
+  [[nodiscard]] bool has_witnesses(const Roster& pledged, const Roster& missing) const;
+  [[nodiscard]] bool were_left_behind(const Roster& pledged, const Roster& missing) const;
+  void count_pledges();
+  void choose_anchors();
+  void settle();
+
+  const Job& job_;
+  std::uint64_t identity_;
+  Origin origin_;
+  OwnHost is_own_;
+  std::uint64_t term_ = 1;
+  bool is_sure_;
+  bool was_sure_ = is_sure_;
+  bool awaits_a_member_ = false;  ///< And not only processes that have yet to ask for a view.
+  bool is_held_back_ = false;
+  std::uint64_t settled_ = 0;
+  Roster anchors_;
+  /// The job's `changes` when they were chosen, and the keeper's address if none of them is there.
+  std::uint64_t anchored_at_ = 0;
+  wire::HostAddress spared_host_{};
+  Clock::time_point doubts_until_{};
+  // By life.
+  std::map<std::uint64_t, Pledge> pledges_;
+  std::map<std::uint64_t, Clock::time_point> answered_at_;
+  std::set<std::uint64_t> closed_, crashed_, declared_dead_, refused_, given_up_;
+};
+
+}  // namespace landfall::membership

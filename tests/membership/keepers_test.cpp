@@ -1,0 +1,362 @@
+// Several keepers of one job, with the ranks' side of each call. There are no sockets or clocks.
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+
+#include "membership/desk.hpp"
+#include "membership/follower.hpp"
+#include "membership/request.hpp"
+#include "tests/support/temporary_folder.hpp"
+
+namespace landfall::membership {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Kind = Entry::Kind;
+using Ranks = std::vector<Rank>;
+using Standing = wire::KeepersWord::Standing;
+
+/// Each rank has a host of its own.
+wire::Member process(Rank rank, std::uint32_t generation = 0, std::uint8_t run = 1) {
+  return {.life = 1 + rank + 1000 * generation,
+          .generation = generation,
+          .rank = rank,
+          .endpoint = {.address = {static_cast<std::uint8_t>(rank + 1)}},
+          .run = {run}};
+}
+
+class Keepers : public testing::Test {
+ protected:
+  struct Member {
+    Follower follower;
+    bool is_asking = false;
+    std::optional<std::uint64_t> commit{};
+    Ranks unreachable{}, closed{};
+    std::uint32_t peer_timeout_ms = 6000;
+  };
+
+  /// With the first `entries` of the first keeper's log.
+  Desk& start_keeper(std::size_t entries = 0, std::optional<Rank> host = {}) {
+    const auto storage = storage_for_keeper({});
+    for (std::size_t i = 0; i < entries; ++i)
+      storage->offer(i, desks.front().log().storage().read(i).at(0));
+    const auto is_own = [host](const wire::HostAddress& address) {
+      return host && address == process(*host).endpoint.address;
+    };
+    return desks.emplace_back(storage, desks.size() + 1, DeskSettings{.is_own = is_own});
+  }
+
+  Desk& found(Rank size, std::optional<Rank> keepers_host = {}) {
+    Desk& first = start_keeper(0, keepers_host);
+    Entry founding;
+    for (Rank rank = 0; rank < size; ++rank) founding.members.push_back(process(rank));
+    EXPECT_TRUE(offer(first, founding));
+    for (const wire::Member& founder : founding.members) {
+      members.push_back({{founder, {founding}}});
+      all.push_back(founder.rank);
+    }
+    return first;
+  }
+
+  /// The job then has view 1.
+  Desk& start_job(Rank size, std::optional<Rank> keepers_host = {}) {
+    Desk& first = found(size, keepers_host);
+    EXPECT_EQ(next_view(first, all), 1U);
+    return first;
+  }
+
+  bool offer(Desk& desk, const Entry& entry) {
+    const std::uint64_t index = desk.log().length();
+    desk.take(
+        make_request(Request::offer, index, desk.notice({}).greeting.sender.life, encode(entry)),
+        now);
+    return desk.log().length() > index;
+  }
+
+  void declare_dead(Desk& desk, const Roster& dead) {
+    wire::Letter letter = make_request(Request::declare_dead, 0);
+    letter.enclose(dead);
+    desk.take(letter, now);
+  }
+
+  void call(Desk& desk, Rank rank) {
+    Member& member = members[rank];
+    wire::ViewReport report = member.follower.blank_report();
+    report.peer_timeout_ms = member.peer_timeout_ms;
+    report.commit = member.commit;
+    report.closed = member.closed;
+    std::erase_if(member.unreachable,
+                  [&](Rank each) { return !member.follower.job().is_held(each); });
+    report.unreachable = member.unreachable;
+    report.is_ready = member.is_asking && report.unreachable.empty();
+    const wire::Letter letter = member.follower.call_with(report);
+    const wire::Letter answer = desk.answer(letter.greeting, now);
+    if (answer.greeting.verdict == wire::Verdict::accepted) desk.take(letter, now);
+    member.follower.take(answer);
+    if (member.is_asking && member.follower.take_new_view() != nullptr) member.is_asking = false;
+  }
+
+  /// Only these ranks reach that keeper.
+  void run(Desk& desk, const Ranks& ranks, Clock::duration time = 2s) {
+    for (const Clock::time_point end = now + time; now < end; now += 100ms) {
+      for (const Rank rank : ranks) call(desk, rank);
+      desk.decide(now);
+    }
+  }
+
+  /// For ranks that reach only each other. Returns the first one's view after 30 s.
+  std::uint64_t next_view(Desk& desk, const Ranks& side) {
+    for (const Rank rank : side) {
+      members[rank].is_asking = true;
+      members[rank].unreachable.clear();
+      std::ranges::set_difference(all, side, std::back_inserter(members[rank].unreachable));
+    }
+    run(desk, side, 30s);
+    return members[side.front()].follower.taken_view();
+  }
+
+  std::optional<bool> commit(Desk& desk, const Ranks& side, std::uint64_t number) {
+    Member& caller = members[side.front()];
+    caller.commit = number;
+    run(desk, side);
+    caller.commit.reset();
+    return caller.follower.has_committed(caller.follower.taken_view(), number);
+  }
+
+  void see_end_of(const Desk& desk) {
+    for (Member& member : members) member.follower.note_end(desk.notice(process(0).run).greeting);
+  }
+
+  static Ranks retired_by(const Desk& desk) {
+    Ranks ranks;
+    for (const wire::Member& vacancy : desk.log().find(process(0).run)->vacancies())
+      ranks.push_back(vacancy.rank);
+    return ranks;
+  }
+
+  std::uint64_t last_commit(Rank rank) {
+    return members[rank].follower.job().view().checkpoint.value_or(Checkpoint{}).number;
+  }
+
+  std::deque<Desk> desks;
+  std::deque<Member> members;
+  Ranks all;
+  Clock::time_point now{1h};
+};
+
+TEST_F(Keepers, ConfirmACommitOnlyOnceEveryOpenMemberHasIt) {
+  Desk& first = start_job(3);
+  EXPECT_EQ(commit(first, {0, 1}, 7), std::nullopt);
+  EXPECT_EQ(commit(first, all, 7), true);
+  members[0].closed = {2};
+  EXPECT_EQ(commit(first, {0, 1}, 8), true);
+}
+
+TEST_F(Keepers, DoNotGoOnWithTheirOwnHostAloneAndSoAreReplacedWithoutIt) {
+  Desk& first = start_job(4, /*keepers_host=*/0);
+  ASSERT_EQ(commit(first, all, 1), true);
+  EXPECT_EQ(commit(first, {0}, 2), std::nullopt);
+  now += 5s;
+  EXPECT_EQ(next_view(first, {0}), 1U);
+  EXPECT_THAT(retired_by(first), IsEmpty());
+  EXPECT_EQ(members[0].follower.word().standing, Standing::cut_off);
+  EXPECT_EQ(next_view(start_keeper(), {1, 2, 3}), 2U);
+  EXPECT_EQ(last_commit(1), 1U);
+}
+
+TEST_F(Keepers, GoOnWithTheirOwnHostAloneOnTheOperatorsWord) {
+  Desk& first = start_job(3, /*keepers_host=*/0);
+  ASSERT_EQ(next_view(first, {0}), 1U);
+  declare_dead(first, {wire::vacancy_after(process(1)), process(2)});
+  EXPECT_EQ(next_view(first, {0}), 2U);
+}
+
+TEST_F(Keepers, ThatShrinkToTheirOwnHostStepByStepBringNoOlderViewBack) {
+  Desk& first = start_job(3, /*keepers_host=*/0);
+  ASSERT_EQ(next_view(first, {0, 1}), 2U);
+  ASSERT_EQ(next_view(first, {0}), 3U);
+  Desk& second = start_keeper();
+  EXPECT_EQ(next_view(second, {1, 2}), 2U);
+  EXPECT_FALSE(offer(second, {Kind::replace, {process(0, 1)}}));
+}
+
+TEST_F(Keepers, DoNotTakeADeadRankForProofThatTheOldKeepersHostWasAlone) {
+  Desk& first = start_job(3, /*keepers_host=*/0);
+  ASSERT_EQ(next_view(first, {0, 1}), 2U);
+  Desk& second = start_keeper(2);
+  declare_dead(second, {process(1)});
+  EXPECT_EQ(next_view(second, {2}), 1U);
+}
+
+TEST_F(Keepers, DecideNothingOnceReplacedUntilEveryRankIsBack) {
+  Desk& first = start_job(4);
+  Desk& second = start_keeper();
+  run(second, all, 8s);
+  EXPECT_FALSE(offer(first, {Kind::replace, {process(1, 1)}}));
+  EXPECT_FALSE(offer(first, {Kind::retire, {process(1)}}));
+  EXPECT_EQ(next_view(first, {0, 1}), 1U);
+  EXPECT_EQ(first.log().length(), 2U);
+  EXPECT_EQ(next_view(first, all), 2U);
+  EXPECT_EQ(next_view(second, {2, 3}), 2U);
+}
+
+TEST_F(Keepers, AreNotSureOfALogThatAppearsInTheirStorage) {
+  Desk& first = start_job(4);
+  ASSERT_EQ(next_view(first, {2, 3}), 2U);
+  Desk& second = start_keeper();
+  for (const int i : {0, 1}) second.log().storage().offer(i, first.log().storage().read(i).at(0));
+  EXPECT_EQ(next_view(second, {0, 1}), 1U);
+  EXPECT_EQ(members[0].follower.word().standing, Standing::unsure);
+}
+
+TEST_F(Keepers, LetNothingBeWrittenToAnOldOrEmptyLog) {
+  start_job(3);
+  for (const std::size_t entries : {0, 1, 2}) {
+    Desk& second = start_keeper(entries);
+    for (const Ranks& heard : {Ranks{0}, Ranks{0, 1}}) {
+      for (const Kind kind : {Kind::retire, Kind::finish, Kind::abort})
+        EXPECT_FALSE(offer(second, {kind, {process(2)}, 1}));
+      EXPECT_FALSE(offer(second, {Kind::replace, {process(2, 1)}}));
+      run(second, heard, 10s);
+    }
+  }
+}
+
+TEST_F(Keepers, LetAStageBeFoundedBeforeTheyHaveLearnedOfAnother) {
+  ASSERT_EQ(commit(start_job(2), {0, 1}, 5), true);
+  Desk& second = start_keeper();
+  EXPECT_TRUE(offer(second, {Kind::found, {process(0, 0, 2), process(1, 0, 2)}, 9}));
+  EXPECT_EQ(next_view(second, all), 2U);
+  EXPECT_EQ(last_commit(0), 5U);
+}
+
+TEST_F(Keepers, PassOnALegacyThatTheyHaveNotUsed) {
+  see_end_of(start_job(4));
+  Desk& second = start_keeper();
+  run(second, {0, 1});
+  see_end_of(second);
+  EXPECT_EQ(next_view(start_keeper(), {0, 1, 2}), 2U);
+}
+
+TEST_F(Keepers, InheritNothingPastOneThatMayStillRun) {
+  see_end_of(start_job(3));
+  run(start_keeper(), {0, 1});
+  EXPECT_EQ(next_view(start_keeper(), {1, 2}), 1U);
+}
+
+TEST_F(Keepers, MakeDoWithHalfOfTheWitnessesIfTheRestAreRestartedAndGone) {
+  see_end_of(start_job(2));
+  Desk& second = start_keeper();
+  run(second, {0});
+  EXPECT_FALSE(offer(second, {Kind::replace, {process(1, 1)}}));
+  for (const wire::Member& doubted : second.doubts(now)) second.note_call(doubted, false, now);
+  EXPECT_TRUE(offer(second, {Kind::replace, {process(1, 1)}}));
+}
+
+TEST_F(Keepers, WinOverARankThatAloneHasAnUnsettledEntry) {
+  Desk& first = start_job(3);
+  ASSERT_EQ(commit(first, {2}, 1), std::nullopt);
+  see_end_of(first);
+  Desk& second = start_keeper();
+  ASSERT_EQ(commit(second, {0, 1}, 2), std::nullopt);
+  EXPECT_EQ(next_view(second, all), 2U);
+  EXPECT_EQ(last_commit(2), 2U);
+}
+
+TEST_F(Keepers, LetARankFindItsCommitManyViewsLater) {
+  Desk& first = start_job(2);
+  for (const std::uint64_t number : {5, 6, 7}) {
+    commit(first, all, number);
+    next_view(first, all);
+  }
+  EXPECT_EQ(members[0].follower.has_committed(1, 5), true);
+  EXPECT_EQ(members[0].follower.has_committed(1, 6), false);
+}
+
+TEST_F(Keepers, RetireAMemberThatTheyHaveNeverMet) {
+  see_end_of(start_job(4));
+  Desk& second = start_keeper();
+  for (Member& member : members) member.is_asking = true;
+  run(second, {0, 1, 2}, 20s);
+  EXPECT_THAT(retired_by(second), ElementsAre(3));
+}
+
+TEST_F(Keepers, SayThatTheyAreStuckIfMostMembersAreUnheard) {
+  Desk& first = start_job(3);
+  members[0].commit = 1;
+  run(first, {0}, 20s);
+  EXPECT_EQ(members[0].follower.word().standing, Standing::cut_off);
+}
+
+TEST_F(Keepers, RetireNobodyWhoAnswersThemOnTheWordOfOneRank) {
+  Desk& first = found(4);
+  members[0].unreachable = {1, 2, 3};
+  for (int step = 0; step < 20; ++step) {
+    run(first, {0}, 500ms);
+    for (const wire::Member& doubted : first.doubts(now)) first.note_call(doubted, true, now);
+  }
+  EXPECT_THAT(retired_by(first), ElementsAre(0));
+}
+
+TEST_F(Keepers, SpareTheLastPeerToRegainARankThatWasCutOff) {
+  Desk& first = start_job(4);
+  run(first, {1, 2, 3}, 6s);
+  for (const Rank rank : {1, 2, 3}) members[rank].unreachable = {0};
+  // The cut heals just before the keeper's patience ends, and one peer notices just after.
+  run(first, {1, 2, 3}, 1400ms);
+  members[1].unreachable = members[2].unreachable = {};
+  run(first, all, 400ms);
+  EXPECT_THAT(retired_by(first), IsEmpty());
+}
+
+TEST_F(Keepers, WaitForRanksWithALongerTimeoutToNoticeACut) {
+  Desk& first = start_job(5);
+  members[4].peer_timeout_ms = 2000;
+  members[4].unreachable = {0, 1};
+  run(first, all, 4s);
+  members[0].unreachable = members[1].unreachable = {2, 3, 4};
+  members[2].unreachable = members[3].unreachable = {0, 1};
+  run(first, all, 4s);
+  EXPECT_THAT(retired_by(first), ElementsAre(0, 1));
+}
+
+TEST_F(Keepers, LearnALongLogInSmallPiecesFromOneRankAtATime) {
+  Desk& first = start_job(2);
+  for (std::uint64_t number = 1; number <= 100; ++number)
+    ASSERT_TRUE(offer(first, {Kind::commit, {process(0)}, number, std::string(4096, 'x')}));
+  run(first, all);
+  Desk& second = start_keeper();
+  for (const Rank rank : all) {
+    call(second, rank);
+    const wire::Letter piece = members[rank].follower.call_with({});
+    EXPECT_LT(piece.report.size(), 2 * piece_bytes);
+    EXPECT_EQ(second.answer(piece.greeting, now).greeting.verdict == wire::Verdict::accepted,
+              rank == 0);
+  }
+  EXPECT_EQ(next_view(second, all), 2U);
+  EXPECT_EQ(last_commit(0), 100U);
+}
+
+/// Release 0.4 wrote these files, in a job of three ranks. They have every kind of entry.
+TEST(StoredLog, OfVersion1OpensWhole) {
+  const test::TemporaryFolder folder;
+  std::filesystem::copy(LANDFALL_STORED_LOG, folder.path());
+  for (const auto& file : std::filesystem::directory_iterator(folder.path()))
+    permissions(file, std::filesystem::perms::owner_read);
+  Log log(storage_in_folder(folder.path()));
+  log.refresh();
+  ASSERT_EQ(log.length(), 13U);
+  const Job& job = log.jobs().at(0);
+  EXPECT_EQ(job.view().number, 4U);
+  EXPECT_EQ(job.view().checkpoint.value().note, "n3");
+  EXPECT_TRUE(job.has_committed(1, 2));
+  EXPECT_EQ(job.roster()[2].generation, 1U);
+  EXPECT_THAT(job.holders(), IsEmpty());
+  EXPECT_EQ(log.abort().value().number, 7U);
+}
+
+}  // namespace
+}  // namespace landfall::membership
