@@ -127,5 +127,14 @@ TEST(HeavyFalseLoss, NotBehindAProxyWithFewSocketsAmongManyBusyHosts) {
     ADD_FAILURE() << violation.rule << ": " << violation.text;
 }
 
+/// These have not been traced.
+TEST(FalseLoss, NotInFreshSchedules) {
+  const test::KnownIssue issue("healthy_pair: ");
+  for (const std::uint64_t seed : {41'034'944, 41'048'076, 41'057'344}) {
+    for (const Violation& violation : run_schedule(seed).violations)
+      ADD_FAILURE() << violation.rule << ": " << violation.text << ", in seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace landfall::sim

@@ -45,6 +45,9 @@ class Reporter : public testing::EmptyTestEventListener {
     const std::string failures = take_notes("failures");
     if (!failures.empty() && !test.result()->Failed()) ADD_FAILURE() << failures;
     const std::string symptoms = take_notes("symptoms");
+    const std::string due = take_notes("due");
+    if (symptoms.empty() && !due.empty() && test.result()->Passed())
+      ADD_FAILURE() << "The known issue did not show. Is it fixed? Its symptom is: " << due;
     if (!symptoms.empty() && !test.result()->Failed()) GTEST_SKIP() << symptoms;
   }
 
@@ -54,7 +57,8 @@ class Reporter : public testing::EmptyTestEventListener {
 
 }  // namespace
 
-KnownIssue::KnownIssue(std::string symptom) : symptom_(std::move(symptom)) {
+KnownIssue::KnownIssue(std::string symptom, Shows shows) : symptom_(std::move(symptom)) {
+  if (shows == Shows::always) std::ofstream(notes("due")) << symptom_;
   interceptor_.emplace(&failures_);
 }
 

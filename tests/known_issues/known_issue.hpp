@@ -14,11 +14,13 @@ namespace landfall::test {
 ///     EXPECT_THAT(sent.wait(), Succeeded());
 ///
 /// A failure whose text has a match for the regular expression `symptom` makes the test end as
-/// skipped, with "known issue:" and that text. Any other failure is a real one. A run in which the
-/// bug does not show passes. Once the bug is fixed, remove the marker and move the test.
+/// skipped, with "known issue:" and that text. Any other failure is a real one. A test in which the
+/// bug never shows fails too, unless it is rare. After a fix, remove the marker and move the test.
 class KnownIssue {
  public:
-  explicit KnownIssue(std::string symptom);
+  enum class Shows { always, rarely };
+
+  explicit KnownIssue(std::string symptom, Shows shows = Shows::always);
   ~KnownIssue();
 
  private:

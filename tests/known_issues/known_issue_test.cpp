@@ -8,7 +8,7 @@ namespace {
 TEST(Marker, PassesOnAFailureWithAnotherSymptom) {
   EXPECT_NONFATAL_FAILURE(
       {
-        const KnownIssue issue("too late");
+        const KnownIssue issue("too late", KnownIssue::Shows::rarely);
         ADD_FAILURE() << "wrong bytes";
       },
       "wrong bytes");
@@ -17,7 +17,7 @@ TEST(Marker, PassesOnAFailureWithAnotherSymptom) {
 TEST(Marker, EndsWithItsScope) {
   EXPECT_NONFATAL_FAILURE(
       {
-        { const KnownIssue issue("too late"); }
+        { const KnownIssue issue("too late", KnownIssue::Shows::rarely); }
         ADD_FAILURE() << "too late";
       },
       "too late");

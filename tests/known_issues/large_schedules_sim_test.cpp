@@ -15,7 +15,7 @@ TEST_P(HeavyRushOfDials, LosesNoHealthyPeerDelaysNoErrorAndSettles) {
     ADD_FAILURE() << violation.rule << ": " << violation.text;
 }
 
-INSTANTIATE_TEST_SUITE_P(Heavy, HeavyRushOfDials, testing::Values(7040, 7114));
+INSTANTIATE_TEST_SUITE_P(Heavy, HeavyRushOfDials, testing::Values(7040, 7114, 7136));
 
 }  // namespace
 }  // namespace landfall::sim
