@@ -26,7 +26,7 @@ TEST(FalseLoss, NotFromAShortCutOfASlowLinkThatIsFullOfRecords) {
     }
     job.mark("posted");
     job.await("healed");
-    const KnownIssue issue("peer_lost|peer_left");
+    const KnownIssue issue("peer_lost|peer_left", KnownIssue::Shows::rarely);
     EXPECT_THAT(transfers.back().wait(), Succeeded());
     for (const Transfer& transfer : transfers) transfer.wait();
   });

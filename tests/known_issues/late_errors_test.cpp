@@ -60,7 +60,7 @@ TEST(LateError, NotForATileFromAHostWhoseAddressHasChanged) {
       job.linger("sent");
     }
     {
-      const KnownIssue issue("over 10 s");
+      const KnownIssue issue("over 10 s", KnownIssue::Shows::rarely);
       EXPECT_TRUE(ends_in_time(job, receive(node, 1, tag, size)));
     }
     job.linger("checked");
@@ -88,7 +88,7 @@ TEST(LateError, NotWhenRecordsComeInWhileLargePacketsAreDropped) {
     job.mark("ready");
     job.await("fault");
     if (node.rank() == 0) {
-      const KnownIssue issue("s after the fault");
+      const KnownIssue issue("s after the fault", KnownIssue::Shows::rarely);
       EXPECT_TRUE(job.fails_in_time(send(node, 1, never_received, pattern(4000))));
     }
     job.linger("checked");

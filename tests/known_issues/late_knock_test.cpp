@@ -19,7 +19,7 @@ TEST(LargePacketsDroppedAfterALateKnock, FailBothEndsInTimeWithAHint) {
     const Completion& done = transfer.wait();
     EXPECT_THAT(done,
                 testing::AnyOf(FailedWith(ErrorCode::peer_lost), FailedWith(ErrorCode::peer_left)));
-    const KnownIssue issue("s after the fault|no answer gets through");
+    const KnownIssue issue("s after the fault|no answer gets through", KnownIssue::Shows::rarely);
     EXPECT_TRUE(job.fails_in_time(done, done.error.code));
     EXPECT_THAT(done.error.message, testing::HasSubstr("MTU"));
     job.meet("noticed", 2);
