@@ -74,6 +74,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [One log decides who holds a rank](one-log.md)
 - [Views](views.md)
 - [Checkpoints, and a replay that resumes](checkpoints.md)
+- [One run saves in a folder](one-run-in-a-folder.md)
 - [Thousands of ranks on one host](thousands-of-ranks.md)
 
 ## Interfaces and tools

@@ -94,7 +94,7 @@ void attempt(const Settings& settings, const landfall::Node& node, const landfal
   block_on_success([&](auto done) { checkpoints.finish(std::move(done)); });
 }
 
-void invert(const Settings& settings) try {
+void invert(const Settings& settings) {
   std::filesystem::create_directories(settings.folder);
   tbb::task_arena arena(settings.threads);
   landfall::onetbb::ArenaQueue queue(arena);
@@ -111,10 +111,6 @@ void invert(const Settings& settings) try {
       say(fmt::format("interrupted: {}", failure.what()));
     }
   }
-} catch (const landfall::Exception& failure) {
-  // The others may have finished and left while this replacement was joining.
-  const bool is_done = exists(settings.folder / "velocity.csv");
-  if (failure.code() != landfall::ErrorCode::join_failed || !is_done) throw;
 }
 
 }  // namespace

@@ -11,7 +11,7 @@
 namespace landfall {
 
 /// A share of the job's state that one member saves, and that any member can restore. A runtime
-/// chooses how many there are. One for each rank that the job starts with is the usual choice.
+/// chooses how many there are, and keeps that number if it resumes on another number of ranks.
 using PartId = std::uint32_t;
 
 inline constexpr PartId max_parts = 1U << 18;
@@ -46,10 +46,12 @@ struct Restored {
 };
 
 struct CheckpointOptions {
-  /// A folder that all hosts share. A later job also resumes from it. Empty: each part is kept in
-  /// the memory of two hosts, and lasts as long as the job.
+  /// A folder that all hosts share. A later job also resumes from it, and of two runs on it only
+  /// the first to save goes on saving. Empty: each part is kept in the memory of two hosts, and
+  /// lasts as long as the job.
   std::string folder{};
   /// Says what the job computes. A checkpoint that was saved with another subject is refused.
+  /// Empty: the base name of the program that the lowest rank runs.
   std::string subject{};
 };
 
@@ -63,24 +65,26 @@ struct CheckpointOptions {
 /// the next view.
 class LANDFALL_API Checkpoints {
  public:
-  /// No message is sent. It will use the last two of each view's channels.
+  /// No message is sent. It will use the last two of each view's channels. Throws `Exception` if
+  /// the node has another, or has used one.
   explicit Checkpoints(const Channel& node, const CheckpointOptions& options = {});
   Checkpoints(Checkpoints&& other) noexcept;
   Checkpoints& operator=(Checkpoints&&) = delete;
-  /// Ends the pending calls, on all members, and waits for them. That needs a free worker.
+  /// Ends the pending calls, on all members, and waits until they have let go of the blocks.
   ~Checkpoints();
 
   /// Fetches these parts of the last checkpoint that counts. Several members may want one part. By
   /// the time it succeeds, the checkpoint would outlive the loss of another host.
   void restore(const View& view, std::vector<PartId> parts, Function<void(Restored)> callback);
 
-  /// Each part from 0 up to the highest needs blocks from exactly one member. They must not change
-  /// until the callback starts. Success means that this checkpoint has taken the last one's place.
-  /// After a failure, a later view restores either that one or this, whole.
+  /// Each part has its blocks from one member, or is empty. They must not change until the callback
+  /// starts. Success means that this checkpoint has taken the last one's place. After a failure, a
+  /// later view restores either that one or this, whole. Like `finish`, it refuses to drop a part
+  /// that no member has restored.
   void save(std::uint64_t step, std::vector<SavedBlock> blocks, Callback callback);
 
-  /// Call it once the job's results are safe, and before any member exits. It drops the
-  /// checkpoints. A member that misses the news gets `finished` in its next view.
+  /// Call it once the job's results are safe, and before any member exits. It succeeds only if no
+  /// checkpoint is left. A member that misses the news gets `finished` in its next view.
   void finish(Callback callback);
 
  private:

@@ -552,8 +552,8 @@ typedef uint32_t landfall_part;
 
 typedef struct landfall_checkpoint_options {
   size_t struct_size;
-  const char* folder;  ///< Null: each part is kept in the memory of two hosts.
-  const char* subject;
+  const char* folder;   ///< Null: each part is kept in the memory of two hosts.
+  const char* subject;  ///< Null: the base name of the lowest rank's program.
 } landfall_checkpoint_options;
 
 typedef struct landfall_saved_block {
@@ -585,10 +585,11 @@ typedef struct landfall_restored {
 typedef void (*landfall_restore_callback)(void* context, const landfall_completion* done,
                                           const landfall_restored* restored);
 
+/// A node can have only one in its life.
 LANDFALL_API landfall_code landfall_checkpoints_create(const landfall_channel* node,
                                                        const landfall_checkpoint_options* options,
                                                        landfall_checkpoints** checkpoints);
-/// Ends the pending calls, on all members, and waits for them. That needs a free worker.
+/// Ends the pending calls, on all members, and waits until they have let go of the blocks.
 LANDFALL_API void landfall_checkpoints_free(landfall_checkpoints* checkpoints);
 
 LANDFALL_API landfall_code landfall_checkpoints_restore(landfall_checkpoints* checkpoints,

@@ -53,11 +53,11 @@ landfall_code landfall_checkpoints_restore(landfall_checkpoints* checkpoints,
                                            void* context) {
   return guarded([&] {
     const std::span wanted = to_span(parts, count);
+    Function<void(Restored)> then;
+    if (callback != nullptr)
+      then = [=](Restored restored) { hand_over(callback, context, std::move(restored)); };
     checkpoints_of(checkpoints)
-        .restore(unwrap(view), {wanted.begin(), wanted.end()},
-                 [callback, context](Restored restored) {
-                   if (callback != nullptr) hand_over(callback, context, std::move(restored));
-                 });
+        .restore(unwrap(view), {wanted.begin(), wanted.end()}, std::move(then));
   });
 }
 

@@ -1,11 +1,11 @@
 #include "landfall/checkpoints.hpp"
 
 #include <atomic>
-#include <future>
 #include <mutex>
 
 #include "checkpoint/protocol.hpp"
-#include "node/exit_turn.hpp"
+#include "landfall/block_on.hpp"
+#include "node/core.hpp"
 #include "node/inner_posts.hpp"
 #include "store/side_thread.hpp"
 
@@ -14,51 +14,72 @@ namespace landfall {
 using checkpoint::Group;
 using checkpoint::Protocol;
 
+namespace {
+
+/// For the others to end a last collective, in a job that is ending without `finish`.
+constexpr std::chrono::seconds time_to_follow_a_departure{2};
+
+/// Reaches the protected member.
+struct OwnNode : Channel {
+  explicit OwnNode(const Channel& node) : Channel(node) {}
+
+  [[nodiscard]] detail::Core& core() const { return *core_; }
+  /// The same in all processes of this run. One that never gathered with others is its own run.
+  [[nodiscard]] std::uint64_t run() const {
+    const wire::Member& self = core_->views.self;
+    return self.run == wire::Run{} ? self.life
+                                   : checkpoint::crc64(std::as_bytes(std::span(self.run)));
+  }
+};
+
+}  // namespace
+
 struct Checkpoints::State {
-  State(Channel own_node, const CheckpointOptions& options)
-      : node(std::move(own_node)), protocol(options) {}
+  State(const Channel& own_node, const CheckpointOptions& options)
+      : node(own_node),
+        waiter([this](std::uint64_t view) {
+          thread.run_at(Clock::now() + time_to_follow_a_departure,
+                        [this, view] { handle_departure(view); });
+        }),
+        protocol(node, waiter, options, node.run()) {}
 
-  /// Runs `call` on the thread, and then `callback` on a worker.
-  void post(Function<void(Restored&)> call, Function<void(Restored)> callback) {
+  /// Runs `call` on the thread, and then `callback` on a worker. It needs `mutex`.
+  void post(Function<void()> call, Callback callback) {
+    // A failure that nobody hears counts as a send's does, until a later view makes up for it.
+    // Drains wait only for a call with no callback, since a save may overlap many steps.
+    const bool has_callback = static_cast<bool>(callback);
+    const Channel channel = newest_view ? newest_view.channel() : node.channel(0);
+    Callback done = detail::begin_work(channel, std::move(callback), !has_callback);
     ++pending;
-    thread.run_at({}, [this, call = std::move(call), callback = std::move(callback)]() mutable {
-      Restored result;
-      result.error = outcome_of([&] { call(result); });
-      --pending;
-      if (!callback) return;
-      auto deliver = [result = std::move(result), callback = std::move(callback)]() mutable {
-        const auto call_back = [&] { callback(std::move(result)); };
-        result.ok() ? call_back() : detail::with_one_exit(call_back);
-      };
-      detail::push(node, *Job::from(std::move(deliver)));
-    });
+    thread.run_at(
+        {}, [this, has_callback, call = std::move(call), done = std::move(done)]() mutable {
+          Completion end{
+              .error = checkpoint::error_of(call), .peer = node.rank(), .ready_at = Clock::now()};
+          // The other members may be waiting for this one's next step.
+          if (end.error && !checkpoint::is_agreed(end.error.code)) end_view(end.error.message);
+          if (end.error && !has_callback)
+            detail::log_warning(node,
+                                "a checkpoint call with no callback failed: " + end.error.message);
+          --pending;
+          auto tell = [done = std::move(done), end = std::move(end)]() mutable {
+            done(std::move(end));
+          };
+          has_callback ? detail::push(node, *Job::from(std::move(tell))) : tell();
+        });
   }
 
-  /// The same, for a call that gives nothing but its outcome.
-  void post_plain(Function<void()> call, Callback callback) {
-    post([call = std::move(call)](Restored&) mutable { call(); },
-         [rank = node.rank(), callback = std::move(callback)](Restored result) mutable {
-           if (callback)
-             callback({.error = std::move(result.error), .peer = rank, .ready_at = Clock::now()});
-         });
+  /// The member has taken its copies along, and only `restore` makes new ones.
+  void handle_departure(std::uint64_t view) const {
+    if (view == view_in_use.number() && protocol.relies_on_copies())
+      end_view("a member has left before `finish`, with its copies of the checkpoint");
   }
 
-  Error outcome_of(const std::function<void()>& call) {
-    Error error;
-    try {
-      call();
-    } catch (const Exception& failure) {
-      error = {failure.code(), failure.what()};
-    } catch (const std::exception& failure) {
-      error = {ErrorCode::no_room, failure.what()};
-    }
-    // The other members may be waiting for this one's next step.
-    if (error && !checkpoint::is_agreed(error.code) && view_in_use)
-      view_in_use.channel(Group::collectives_channel).revoke(error.message);
-    return error;
+  void end_view(std::string_view reason) const {
+    if (view_in_use) view_in_use.channel(Group::collectives_channel).revoke(reason);
   }
 
-  Channel node;
+  OwnNode node;
+  checkpoint::Waiter waiter;
   std::atomic<unsigned> pending = 0;
   std::mutex mutex;
   View newest_view;  ///< Under `mutex`.
@@ -71,13 +92,23 @@ struct Checkpoints::State {
 };
 
 Checkpoints::Checkpoints(const Channel& node, const CheckpointOptions& options)
-    : state_(std::make_unique<State>(node, options)) {}
+    : state_(std::make_unique<State>(node, options)) {
+  if (state_->node.core().has_checkpoints.exchange(true)) {
+    throw Exception(ErrorCode::invalid_argument,
+                    "a node can have only one `Checkpoints`, since the job's log has one series of "
+                    "commits: keep the first, or run the further work as another stage");
+  }
+}
 
 Checkpoints::Checkpoints(Checkpoints&& other) noexcept = default;
 
 Checkpoints::~Checkpoints() {
-  if (!state_ || state_->pending == 0) return;
-  if (const View& view = state_->newest_view)
+  if (!state_) return;
+  state_->waiter.stop();
+  const View& view = state_->newest_view;
+  if (!view) state_->node.core().has_checkpoints = false;
+  if (state_->pending == 0) return;
+  if (view)
     view.channel(Group::collectives_channel).revoke("a member has destroyed its checkpoints");
   block_on<bool>([&](auto then) {
     state_->thread.run_at({}, [then = std::move(then)]() mutable { then(true); });
@@ -88,25 +119,33 @@ void Checkpoints::restore(const View& view, std::vector<PartId> parts,
                           Function<void(Restored)> callback) {
   const std::scoped_lock lock(state_->mutex);
   if (view) state_->newest_view = view;
+  const auto result = std::make_shared<Restored>();
+  Callback then;
+  if (callback) {
+    then = [result, callback = std::move(callback)](Completion done) mutable {
+      result->error = std::move(done.error);
+      callback(std::move(*result));
+    };
+  }
   state_->post(
-      [&state = *state_, view, parts = std::move(parts)](Restored& result) mutable {
+      [&state = *state_, view, parts = std::move(parts), result]() mutable {
         if (!view) throw Exception(ErrorCode::invalid_argument, "the view to restore in is empty");
         state.view_in_use = view;
-        result = state.protocol.restore(view, std::move(parts));
+        *result = state.protocol.restore(view, std::move(parts));
       },
-      std::move(callback));
+      std::move(then));
 }
 
 void Checkpoints::save(std::uint64_t step, std::vector<SavedBlock> blocks, Callback callback) {
-  state_->post_plain(
-      [&protocol = state_->protocol, step, blocks = std::move(blocks)]() mutable {
-        protocol.save(step, std::move(blocks));
-      },
-      std::move(callback));
+  const std::scoped_lock lock(state_->mutex);
+  state_->post([&protocol = state_->protocol, step,
+                blocks = std::move(blocks)]() mutable { protocol.save(step, std::move(blocks)); },
+               std::move(callback));
 }
 
 void Checkpoints::finish(Callback callback) {
-  state_->post_plain([&protocol = state_->protocol] { protocol.finish(); }, std::move(callback));
+  const std::scoped_lock lock(state_->mutex);
+  state_->post([&protocol = state_->protocol] { protocol.finish(); }, std::move(callback));
 }
 
 std::vector<Rank> deal_parts(const View& view, PartId parts) {

@@ -37,18 +37,18 @@ class Published {
   std::vector<BlockKey> keys_;
 };
 
-std::vector<Pinned> fetch(const Store& store, std::span<const BlockName> names) {
-  std::vector<Pinned> fetched;
-  const Completion done = block_on([&](Callback then) {
-    auto keep = [&, then = std::move(then)](Completion result, std::vector<Pinned> images) mutable {
-      fetched = std::move(images);
-      then(std::move(result));
+std::vector<Pinned> fetch(const Group& group, std::span<const BlockName> names) {
+  const auto fetched = std::make_shared<std::vector<Pinned>>();
+  group.waiter().await([&](Callback then) {
+    auto keep = [fetched, then = std::move(then)](Completion done,
+                                                  std::vector<Pinned> all) mutable {
+      *fetched = std::move(all);
+      then(std::move(done));
     };
-    store.get_all({names.begin(), names.end()}, std::move(keep), {.priority = lowest_priority});
+    group.store().get_all({names.begin(), names.end()}, std::move(keep),
+                          {.priority = lowest_priority});
   });
-  if (done.error.code == ErrorCode::no_room) throw std::bad_alloc();
-  if (!done.ok()) throw Exception(done.error.code, done.error.message);
-  return fetched;
+  return std::move(*fetched);
 }
 
 }  // namespace
@@ -85,7 +85,7 @@ void Copies::spread(Group& group, const Label& label, std::span<const PartId> wa
     constexpr std::size_t most_at_once = 1024;
     for (std::size_t next = 0; next < names.size();) {
       const auto some = std::span(names).subspan(next, std::min(most_at_once, names.size() - next));
-      for (Pinned& image : fetch(group.store(), some)) held[missing[next++]] = std::move(image);
+      for (Pinned& image : fetch(group, some)) held[missing[next++]] = std::move(image);
     }
   });
 }

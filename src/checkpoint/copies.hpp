@@ -17,6 +17,11 @@ class Copies {
   [[nodiscard]] const Pinned& at(const Label& label, PartId part) const {
     return images_.at(label.nonce).at(part);
   }
+  [[nodiscard]] bool has_blocks(const Label& label, PartId part) const {
+    const auto held = images_.find(label.nonce);
+    return held != images_.end() && held->second.contains(part) &&
+           at(label, part).size() > empty_image_bytes;
+  }
   /// Drops the images of every other checkpoint.
   void keep_only(const Label& label) {
     std::erase_if(images_, [&](const auto& entry) { return entry.first != label.nonce; });

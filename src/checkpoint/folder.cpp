@@ -1,159 +1,185 @@
 #include "checkpoint/folder.hpp"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-#include <unistd.h>
-
+#include <algorithm>
+#include <cinttypes>
 #include <cstdio>
-#include <map>
-#include <memory>
-#include <regex>
+#include <optional>
+#include <random>
 
-#include "checkpoint/failure.hpp"
-#include "os/descriptor.hpp"
+#include "checkpoint/files.hpp"
 
 namespace landfall::checkpoint {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* seal_name = "sealed";
-/// A seal is the image of this part, whose one block is the subject.
+/// A seal is the image of this part. Its one block is the subject, under the writer as its key.
 constexpr PartId seal_part = UINT32_MAX;
 
-[[noreturn]] void fail_to(std::string_view verb, const fs::path& path, int number = errno) {
-  fail(ErrorCode::bad_checkpoint, "cannot {} {}: {}", verb, path.string(),
-       std::generic_category().message(number));
+// In layout 1, all of a nonce was random.
+constexpr std::uint64_t layout_version = 2;
+constexpr unsigned random_bits = 40;
+
+std::optional<Entry> entry_named(const std::string& name) {
+  Entry entry;
+  const int fields =
+      std::sscanf(name.c_str(), "checkpoint-%18" SCNu64 "-%16" SCNx64, &entry.number, &entry.nonce);
+  return fields == 2 && entry.name() == name ? std::optional(entry) : std::nullopt;
 }
 
-struct CloseFile {
-  void operator()(std::FILE* file) const { std::fclose(file); }
-};
-using File = std::unique_ptr<std::FILE, CloseFile>;
-
-/// A new name is durable only once its folder has been flushed. Some file systems need no flush,
-/// and refuse one.
-void flush_folder(const fs::path& path) {
-  const os::Descriptor folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder || (::fsync(folder.get()) != 0 && errno != EINVAL)) fail_to("flush", path);
-}
-
-void write_file(const fs::path& path, const Label& label, PartId part,
-                std::span<const SavedBlock> blocks) {
-  File file(std::fopen(path.c_str(), "wbe"));
-  if (!file) fail_to("write", path);
-  write_image(label, part, blocks, [&](std::span<const std::byte> piece) {
-    if (std::fwrite(piece.data(), piece.size(), 1, file.get()) != 1) fail_to("write", path);
-  });
-  if (std::fflush(file.get()) != 0 || ::fsync(fileno(file.get())) != 0 ||
-      std::fclose(file.release()) != 0) {
-    fail_to("write", path);
-  }
-}
-
-Pinned read_file(const fs::path& path) {
-  const File file(std::fopen(path.c_str(), "rbe"));
-  struct stat status {};
-  if (!file || ::fstat(fileno(file.get()), &status) != 0) fail_to("read", path);
-  return fill_memory(status.st_size, [&](std::span<std::byte> bytes) {
-    errno = EIO;  // For a file that shrinks meanwhile.
-    if (std::fread(bytes.data(), 1, bytes.size(), file.get()) != bytes.size())
-      fail_to("read", path);
-  });
-}
-
-/// The folders of all attempts, by sequence number. Whatever else is there is the user's.
-std::multimap<std::uint64_t, fs::path> attempts_in(const fs::path& path, std::error_code& error) {
-  static const std::regex pattern("checkpoint-([0-9]{1,18})-[0-9a-f]{16}");
-  std::multimap<std::uint64_t, fs::path> attempts;
-  for (fs::directory_iterator entry(path, error), end; !error && entry != end;
-       entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    if (std::smatch match; std::regex_match(name, match, pattern))
-      attempts.emplace(std::stoull(match[1]), entry->path());
-  }
-  return attempts;
-}
-
-/// The seal goes first, so that what a crash leaves behind is not taken for a checkpoint.
-void remove_attempt(const fs::path& path) {
+void make_folders(const fs::path& path) {
   std::error_code error;
-  fs::remove(path / seal_name, error);
-  if (!error) fs::remove_all(path, error);
+  fs::create_directories(path, error);
+  if (error) fail_to("make", path, error.value());
 }
 
 }  // namespace
 
-fs::path Folder::path_of(const Label& label) const {
-  return path_ / fmt::format("checkpoint-{}-{:016x}", label.sequence, label.nonce);
+std::string Entry::name() const { return fmt::format("checkpoint-{}-{:016x}", number, nonce); }
+
+std::uint64_t new_nonce() {
+  std::random_device device;
+  const std::uint64_t random = std::uniform_int_distribution<std::uint64_t>()(device);
+  return layout_version << random_bits | random >> (64 - random_bits);
 }
 
-fs::path Folder::path_of(const Label& label, PartId part) const {
-  return path_of(label) / fmt::format("part-{}", part);
+fs::path Folder::path_of(const Entry& entry) const { return path_ / entry.name(); }
+
+fs::path Folder::path_of(const Entry& entry, PartId part) const {
+  return path_of(entry) / (part == seal_part ? "sealed" : fmt::format("part-{}", part));
 }
 
-void Folder::write(const Label& label, PartId part, std::span<const SavedBlock> blocks) const {
+/// Highest first. Whatever else is there is the user's.
+std::vector<Entry> Folder::list() const {
+  std::vector<Entry> entries;
   std::error_code error;
-  fs::create_directories(path_of(label), error);
-  if (error) fail_to("make", path_of(label), error.value());
-  write_file(path_of(label, part), label, part, blocks);
-  flush_folder(path_of(label));
-}
-
-std::vector<RestoredBlock> Folder::read(const Label& label, PartId part) const {
-  const fs::path path = path_of(label, part);
-  return read_part(read_file(path), label, part, path.string());
-}
-
-void Folder::require_all_parts(const Label& label) const {
-  for (PartId part = 0; part < label.parts; ++part) {
-    if (::access(path_of(label, part).c_str(), R_OK) == 0) continue;
-    fail(ErrorCode::bad_checkpoint, "all hosts must share {}, but this one cannot read {}",
-         path_.string(), path_of(label, part).string());
+  for (fs::directory_iterator file(path_, error), end; !error && file != end;
+       file.increment(error)) {
+    if (const auto entry = entry_named(file->path().filename())) entries.push_back(*entry);
   }
-  flush_folder(path_);
-  flush_folder(path_ / "..");
-}
-
-void Folder::seal(const Label& label) const {
-  const fs::path draft = path_of(label) / "draft";
-  const SavedBlock subject{.bytes = subject_};
-  write_file(draft, label, seal_part, {&subject, 1});
-  if (std::rename(draft.c_str(), (path_of(label) / seal_name).c_str()) != 0)
-    fail_to("rename", draft);
-  flush_folder(path_of(label));
-}
-
-std::optional<Label> Folder::newest() const {
-  std::error_code error;
-  auto attempts = attempts_in(path_, error);
   if (error && error != std::errc::no_such_file_or_directory) fail_to("read", path_, error.value());
-  for (; !attempts.empty(); attempts.erase(std::prev(attempts.end()))) {
-    const fs::path path = attempts.rbegin()->second / seal_name;
-    if (::access(path.c_str(), F_OK) != 0 && errno == ENOENT) continue;
-    const Contents seal = read_image(read_file(path), path.string());
-    if (seal.part != seal_part || seal.blocks.size() != 1 || seal.label.parts > max_parts ||
-        path != path_of(seal.label) / seal_name) {
-      fail(ErrorCode::bad_checkpoint, "{} is not the seal of that checkpoint", path.string());
-    }
-    const auto text = seal.blocks.front().bytes.as<char>();
-    if (const std::string_view subject(text.data(), text.size()); subject != subject_) {
-      fail(ErrorCode::bad_checkpoint,
-           "{} holds a checkpoint of {:?}, and this job is {:?}: use another folder",
-           path_.string(), subject, subject_);
-    }
-    return seal.label;
-  }
-  return std::nullopt;
+  std::ranges::sort(entries, std::greater());
+  return entries;
 }
 
-void Folder::remove(const Label& label) const { remove_attempt(path_of(label)); }
+Survey Folder::survey(Errand& errand) const {
+  // A listing may miss an entry that is being renamed, and a seal may go before it has been read.
+  constexpr int most_tries = 1000;
+  std::vector<Entry> entries = list();
+  for (int tries = 0; tries < most_tries; ++tries) {
+    Survey survey;
+    const Error error = error_of([&] { survey = examine_all(entries, errand); });
+    errand.reach(path_);
+    const std::vector<Entry> before = std::exchange(entries, list());
+    if (before != entries) continue;
+    throw_if(error);
+    return survey;
+  }
+  fail(ErrorCode::bad_checkpoint, "another run keeps changing {}", path_.string());
+}
 
-void Folder::remove_before(std::uint64_t sequence) const {
+Survey Folder::examine_all(std::span<const Entry> entries, Errand& errand) const {
+  // In layout 1 a draft had its number from the start, which was one above the last checkpoint's.
+  const auto published = std::ranges::find_if(entries, [this](const Entry& entry) {
+    return entry.number > 0 &&
+           (entry.nonce >> random_bits == layout_version || is_there(path_of(entry, seal_part)));
+  });
+  Entry newest = published != entries.end() ? *published : Entry();
+  if (!entries.empty() && entries.front().number > newest.number + 1) newest = entries.front();
+
+  Survey survey = newest.number > 0 ? examine(newest, errand) : Survey();
+  for (const Entry& entry : entries) {
+    if (entry.number == 0) {
+      survey.drafts.push_back(entry);
+    } else if (entry != newest) {
+      Survey older;
+      error_of([&] { older = examine(entry, errand); });
+      if (older.fault != Survey::Fault::other_subject) survey.outdated.push_back(entry);
+    }
+  }
+  return survey;
+}
+
+/// A seal that cannot be read, or that a later release has written, may be sound. That throws.
+Survey Folder::examine(const Entry& entry, Errand& errand) const {
+  const std::string path = path_of(entry, seal_part);
+  const auto damage = [&](std::string text) {
+    return Survey{entry, Survey::Fault::damage, std::move(text)};
+  };
+  errand.reach(path);
+  if (!is_there(path)) return damage(path + " is missing");
+  const Pinned image = read_file(path, errand);
+  Contents seal;
+  if (const Error error = error_of([&] { seal = read_image(image, path); })) {
+    if (error.code != ErrorCode::bad_checkpoint || has_later_format(image)) throw_if(error);
+    return damage(error.message);
+  }
+  if (seal.part != seal_part || seal.blocks.size() != 1 || seal.label.parts > max_parts ||
+      Entry::of(seal.label) != entry) {
+    return damage(path + " is not the seal of that checkpoint");
+  }
+  const auto text = seal.blocks.front().bytes.as<char>();
+  const std::string_view subject(text.data(), text.size());
+  if (subject != subject_.text && !(subject.empty() && subject_.is_default)) {
+    return {entry, Survey::Fault::other_subject,
+            fmt::format("{} holds a checkpoint of {:?}, and this job is {:?}: use another folder",
+                        path_.string(), subject, subject_.text)};
+  }
+  return {.newest = entry, .label = seal.label, .writer = seal.blocks.front().key};
+}
+
+bool Folder::has(const Entry& entry) const { return is_there(path_of(entry)); }
+
+bool Folder::has_blocks(const Label& label, PartId part) const {
+  const fs::path path = path_of(Entry::of(label), part);
   std::error_code error;
-  for (const auto& [number, path] : attempts_in(path_, error)) {
-    if (number < sequence) remove_attempt(path);
-  }
+  const std::uintmax_t size = fs::file_size(path, error);
+  if (error == std::errc::no_such_file_or_directory) return false;
+  if (error) fail_to("read", path, error.value());
+  return size > empty_image_bytes;
 }
+
+std::vector<RestoredBlock> Folder::read(const Label& label, PartId part, Errand& errand) const {
+  const fs::path path = path_of(Entry::of(label), part);
+  return read_part(read_file(path, errand), label, part, path.string());
+}
+
+void Folder::make() const { make_folders(path_); }
+
+void Folder::make_draft(const Label& label) const { make_folders(path_of(Entry::draft_of(label))); }
+
+void Folder::write(const Label& label, PartId part, std::span<const SavedBlock> blocks,
+                   Errand& errand) const {
+  write_file(path_of(Entry::draft_of(label), part), {label, part, blocks}, errand);
+}
+
+void Folder::write_seal(const Label& label, std::uint64_t writer, Errand& errand) const {
+  const SavedBlock subject{.key = writer, .bytes = subject_.text};
+  write(label, seal_part, {&subject, 1}, errand);
+}
+
+void Folder::flush_draft(const Label& label) const {
+  flush_folder(path_of(Entry::draft_of(label)));
+}
+
+void Folder::publish(const Label& label) const {
+  const fs::path draft = path_of(Entry::draft_of(label));
+  if (!move_if_there(draft, path_of(Entry::of(label)))) fail_to("rename", draft, ENOENT);
+  flush();
+}
+
+Entry Folder::withdraw(const Entry& entry) const {
+  const Entry withdrawn{0, new_nonce()};
+  move_if_there(path_of(entry), path_of(withdrawn));
+  return withdrawn;
+}
+
+void Folder::erase(const Entry& withdrawn) const {
+  std::error_code error;
+  fs::remove_all(path_of(withdrawn), error);
+  if (error && has(withdrawn)) fail_to("remove", path_of(withdrawn), error.value());
+}
+
+void Folder::flush() const { flush_folder(path_); }
 
 }  // namespace landfall::checkpoint

@@ -1,45 +1,91 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "checkpoint/errand.hpp"
 #include "checkpoint/image.hpp"
 
 namespace landfall::checkpoint {
 
-/// Checkpoints in a shared folder. Every failure throws `bad_checkpoint`.
+/// One `checkpoint-NUMBER-HEX` in a folder. Number 0 is a draft, or is being removed.
+struct Entry {
+  std::uint64_t number = 0;
+  std::uint64_t nonce = 0;
+
+  static Entry of(const Label& label) { return {label.sequence, label.nonce}; }
+  static Entry draft_of(const Label& label) { return {0, label.nonce}; }
+  [[nodiscard]] std::string name() const;
+  auto operator<=>(const Entry&) const = default;
+};
+
+/// Random, but for the version of the folder's layout.
+std::uint64_t new_nonce();
+
+struct Subject {
+  std::string text;
+  /// Release 0.4 saved the default as an empty subject, so the default matches that too.
+  bool is_default = false;
+};
+
+/// What a folder held at one moment.
+struct Survey {
+  enum class Fault : std::uint8_t { none, damage, other_subject };
+
+  Entry newest{};  ///< The checkpoint that counts, whole or not. All zeros if there is none.
+  Fault fault = Fault::none;
+  std::string explanation{};  ///< Of the fault.
+  // From its seal.
+  Label label{};
+  std::uint64_t writer = 0;
+
+  std::vector<Entry> drafts{};
+  std::vector<Entry> outdated{};  ///< All the rest, but for other subjects' checkpoints.
+};
+
+/// One process's access to the checkpoints in a folder. Every failure throws `bad_checkpoint`.
 ///
-/// A process that was stopped and replaced may wake in the middle of any call here. So each attempt
-/// at a checkpoint has a folder of its own, and nothing is ever overwritten.
+/// A process may be paused anywhere in these, and wake when others have gone on. So each change is
+/// one rename of a name that never comes again. docs/design/checkpoints.md has the rules.
 class Folder {
  public:
-  Folder(std::filesystem::path path, std::string subject)
+  Folder(std::filesystem::path path, Subject subject)
       : path_(std::move(path)), subject_(std::move(subject)) {}
 
-  /// Returns once the part would survive a power cut.
-  void write(const Label& label, PartId part, std::span<const SavedBlock> blocks) const;
-  [[nodiscard]] std::vector<RestoredBlock> read(const Label& label, PartId part) const;
-  /// Throws unless this host sees the parts that all the others have written.
-  void require_all_parts(const Label& label) const;
+  [[nodiscard]] Survey survey(Errand& errand) const;
+  [[nodiscard]] bool has(const Entry& entry) const;
+  [[nodiscard]] bool has_blocks(const Label& label, PartId part) const;
+  [[nodiscard]] std::vector<RestoredBlock> read(const Label& label, PartId part,
+                                                Errand& errand) const;
 
-  /// Lets a later job resume from a checkpoint that the log has committed.
-  void seal(const Label& label) const;
-  /// The newest sealed checkpoint.
-  [[nodiscard]] std::optional<Label> newest() const;
+  /// Makes the folder itself, if it is missing.
+  void make() const;
+  void make_draft(const Label& label) const;
+  void write(const Label& label, PartId part, std::span<const SavedBlock> blocks,
+             Errand& errand) const;
+  void write_seal(const Label& label, std::uint64_t writer, Errand& errand) const;
+  /// Returns once all that this process has written to the draft would survive a power cut.
+  void flush_draft(const Label& label) const;
+  /// Turns the draft into a checkpoint, unless somebody has withdrawn it first.
+  void publish(const Label& label) const;
 
-  // What these cannot remove is left for the next call.
-  void remove(const Label& label) const;
-  void remove_before(std::uint64_t sequence) const;
+  /// Makes the entry one that can never be published or restored, and returns its new name.
+  [[nodiscard]] Entry withdraw(const Entry& entry) const;
+  /// Deletes a withdrawn entry, and nothing that a link leads to.
+  void erase(const Entry& withdrawn) const;
+  void flush() const;
 
  private:
-  [[nodiscard]] std::filesystem::path path_of(const Label& label) const;
-  [[nodiscard]] std::filesystem::path path_of(const Label& label, PartId part) const;
+  [[nodiscard]] std::vector<Entry> list() const;
+  [[nodiscard]] Survey examine(const Entry& entry, Errand& errand) const;
+  [[nodiscard]] Survey examine_all(std::span<const Entry> entries, Errand& errand) const;
+  [[nodiscard]] std::filesystem::path path_of(const Entry& entry) const;
+  [[nodiscard]] std::filesystem::path path_of(const Entry& entry, PartId part) const;
 
   std::filesystem::path path_;
-  std::string subject_;
+  Subject subject_;
 };
 
 }  // namespace landfall::checkpoint

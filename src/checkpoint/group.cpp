@@ -26,14 +26,17 @@ std::uint64_t this_kernel() {
 
 }  // namespace
 
-Group::Group(View view)
+Group::Group(View view, Waiter waiter)
     : view_(std::move(view)),
+      waiter_(std::move(waiter)),
       seat_(std::ranges::lower_bound(view_.members(), view_.channel().rank()) -
             view_.members().begin()),
       collectives_(view_.channel(collectives_channel),
                    Sources::of({view_.members().begin(), view_.members().end()})),
       store_(view_.channel(store_channel), {.cache_bytes = UINT64_MAX, .unpinned_bytes = 0}),
-      hosts_(gather_sites()) {}
+      hosts_(gather_sites()) {
+  waiter_.watch(view_, view_.channel(collectives_channel));
+}
 
 std::vector<Site> Group::gather_sites() {
   std::vector<std::uint64_t> kernels(view_.members().size());
@@ -44,26 +47,27 @@ std::vector<Site> Group::gather_sites() {
   return sites;
 }
 
-void Group::together(const std::function<void()>& step) {
+void Group::together(const std::function<void()>& step) { throw_if(agree_on(step)); }
+
+void Group::by_leader(const std::function<void()>& step) {
+  together([&] {
+    if (leads()) step();
+  });
+}
+
+Error Group::agree_on(const std::function<void()>& step) {
   Verdict own;
-  const auto object = [&](ErrorCode code, std::string_view cause) {
-    own.code = code;
+  if (const Error error = error_of(step)) {
+    own.code = error.code == ErrorCode::no_room ? ErrorCode::bad_checkpoint : error.code;
+    if (!is_agreed(own.code)) throw_if(error);
     fmt::format_to_n(own.message.data(), own.message.size() - 1, "rank {}: {}", rank_at(seat_),
-                     cause);
-  };
-  try {
-    step();
-  } catch (const Exception& error) {
-    if (!is_agreed(error.code())) throw;
-    object(error.code(), error.what());
-  } catch (const std::bad_alloc&) {
-    object(ErrorCode::bad_checkpoint, "out of memory for a checkpoint");
+                     error.message);
   }
   const auto first_objection = [](const Verdict& lower, const Verdict& higher) {
     return lower.code != ErrorCode::ok ? lower : higher;
   };
   const Verdict all = reduce(std::vector{own}, first_objection).front();
-  if (all.code != ErrorCode::ok) throw Exception(all.code, all.message.data());
+  return {all.code, all.message.data()};
 }
 
 }  // namespace landfall::checkpoint

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "checkpoint/placement.hpp"
-#include "landfall/block_on.hpp"
+#include "checkpoint/waiter.hpp"
 #include "landfall/store.hpp"
 #include "landfall/view.hpp"
 
@@ -17,7 +17,7 @@ class Group {
   static constexpr unsigned collectives_channel = View::channel_count - 2;
   static constexpr unsigned store_channel = View::channel_count - 1;
 
-  explicit Group(View view);
+  Group(View view, Waiter waiter);
 
   [[nodiscard]] const View& view() const { return view_; }
   [[nodiscard]] Seat seat() const { return seat_; }
@@ -26,11 +26,17 @@ class Group {
   [[nodiscard]] bool leads() const { return seat_ == 0; }
   [[nodiscard]] const Hosts& hosts() const { return hosts_; }
   [[nodiscard]] const Store& store() const { return store_; }
+  [[nodiscard]] const Waiter& waiter() const { return waiter_; }
 
   template <typename T, typename How>
   std::vector<T> reduce(std::vector<T> values, How how) {
-    block_on_success([&](Callback done) { collectives_.allreduce(values, how, std::move(done)); });
-    return values;
+    const auto kept = std::make_shared<std::vector<T>>(std::move(values));
+    waiter_.await([&](Callback done) {
+      collectives_.allreduce(*kept, how, [kept, done = std::move(done)](Completion end) mutable {
+        done(std::move(end));
+      });
+    });
+    return std::move(*kept);
   }
   template <typename T>
   T leaders(const T& value) {
@@ -40,11 +46,16 @@ class Group {
   /// Runs `step` here, and waits until every member has run its own. If one throws
   /// `bad_checkpoint` or `invalid_argument`, or runs out of memory, this throws the same on all.
   void together(const std::function<void()>& step);
+  /// The same, but it returns that error.
+  Error agree_on(const std::function<void()>& step);
+  /// As `together`, for a step that only the leader takes.
+  void by_leader(const std::function<void()>& step);
 
  private:
   std::vector<Site> gather_sites();
 
   View view_;
+  Waiter waiter_;
   Seat seat_;
   Collectives collectives_;
   Store store_;

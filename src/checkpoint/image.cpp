@@ -1,13 +1,13 @@
 #include "checkpoint/image.hpp"
 
 #include <isa-l/crc64.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <array>
 #include <memory>
 
 #include "checkpoint/failure.hpp"
-#include "landfall/block_pool.hpp"
 #include "memory/guarded.hpp"
 
 namespace landfall::checkpoint {
@@ -31,6 +31,7 @@ struct IndexEntry {
   std::uint64_t size = 0;
 };
 static_assert(sizeof(Header) == 56 && sizeof(IndexEntry) == 16, "a new layout needs a new version");
+static_assert(sizeof(Header) + sizeof(std::uint64_t) == empty_image_bytes);
 
 constexpr std::size_t aligned(std::size_t offset) {
   return (offset + alignment - 1) / alignment * alignment;
@@ -47,46 +48,55 @@ std::uint64_t crc64(std::span<const std::byte> bytes, std::uint64_t so_far) {
                          bytes.size());
 }
 
-void write_image(const Label& label, PartId part, std::span<const SavedBlock> blocks,
-                 const std::function<void(std::span<const std::byte>)>& write) {
-  static constexpr std::array<std::byte, alignment> zeros{};
-  // A piece is still in the cache when it is read for the second time.
-  constexpr std::size_t piece_bytes = 256 << 10;
-  std::uint64_t checksum = 0;
-  std::size_t written = 0;
-  const auto put = [&](std::span<const std::byte> bytes) {
-    for (std::size_t at = 0; at < bytes.size(); at += piece_bytes) {
-      const auto piece = bytes.subspan(at, std::min(piece_bytes, bytes.size() - at));
-      const bool is_readable = memory::guarded([&](memory::Guard& guard) {
-        guard.cover(piece);
-        checksum = crc64(piece, checksum);
-      });
-      if (!is_readable) fail(ErrorCode::invalid_argument, "a block of part {} is unreadable", part);
-      write(piece);
-    }
-    written += bytes.size();
-  };
-
-  put(wire::bytes_of(Header{magic, format_version, part, label, blocks.size()}));
+ImageSource::ImageSource(const Label& label, PartId part, std::span<const SavedBlock> blocks)
+    : part_(part), blocks_(blocks), size_(end_of_index(blocks.size())) {
+  wire::append(head_, wire::bytes_of(Header{magic, format_version, part, label, blocks.size()}));
   for (const SavedBlock& block : blocks) {
-    put(wire::bytes_of(IndexEntry{block.key, block.bytes.bytes().size()}));
+    wire::append(head_, wire::bytes_of(IndexEntry{block.key, block.bytes.bytes().size()}));
+    size_ = aligned(size_) + block.bytes.bytes().size();
   }
-  for (const SavedBlock& block : blocks) {
-    put(std::span(zeros).first(aligned(written) - written));
-    put(block.bytes.bytes());
-  }
-  write(wire::bytes_of(checksum));
+  size_ += sizeof checksum_;
+  run_ = std::as_bytes(std::span(head_));
 }
 
-Pinned make_image(const Label& label, PartId part, std::span<const SavedBlock> blocks) {
-  std::size_t size = end_of_index(blocks.size());
-  for (const SavedBlock& block : blocks) size = aligned(size) + block.bytes.bytes().size();
-  return fill_memory(size + sizeof(std::uint64_t), [&](std::span<std::byte> image) {
-    auto next = image.begin();
-    write_image(label, part, blocks, [&](std::span<const std::byte> piece) {
-      next = std::ranges::copy(piece, next).out;
-    });
+std::span<const std::byte> ImageSource::next_run() {
+  static constexpr std::array<std::byte, alignment> zeros{};
+  if (blocks_.empty()) return wire::bytes_of(checksum_);
+  if (aligned(taken_) != taken_) return std::span(zeros).first(aligned(taken_) - taken_);
+  return std::exchange(blocks_, blocks_.subspan(1)).front().bytes.bytes();
+}
+
+void ImageSource::take(std::span<std::byte> piece) {
+  // So much is still in the cache when the checksum reads it.
+  constexpr std::size_t most_bytes = 256 << 10;
+  while (!piece.empty()) {
+    while (run_.empty()) run_ = next_run();
+    const std::size_t count = std::min({piece.size(), run_.size(), most_bytes});
+    if (!memory::read_guarded(run_.first(count), piece.first(count)))
+      fail(ErrorCode::invalid_argument, "a block of part {} is unreadable", part_);
+    if (left() > sizeof checksum_) checksum_ = crc64(piece.first(count), checksum_);
+    run_ = run_.subspan(count);
+    piece = piece.subspan(count);
+    taken_ += count;
+  }
+}
+
+Pinned make_image(const Label& label, PartId part, std::span<const SavedBlock> blocks,
+                  const std::function<void()>& before_piece) {
+  constexpr std::size_t piece_bytes = 1 << 20;
+  ImageSource source(label, part, blocks);
+  return fill_memory(source.left(), [&](std::span<std::byte> image) {
+    while (source.left() > 0) {
+      before_piece();
+      source.take(image.last(source.left()).first(std::min(piece_bytes, source.left())));
+    }
   });
+}
+
+bool has_later_format(const Pinned& image) {
+  if (image.size() < sizeof(Header)) return false;
+  const auto header = wire::load<Header>(image.as<std::byte>());
+  return header.magic == magic && header.version > format_version;
 }
 
 Contents read_image(const Pinned& image, std::string_view source) {
@@ -133,12 +143,8 @@ std::vector<RestoredBlock> read_part(const Pinned& image, const Label& label, Pa
 }
 
 Pinned fill_memory(std::size_t size, const std::function<void(std::span<std::byte>)>& fill) {
-  // A pool asks for huge pages. Faults on small ones would cost more than filling them does.
-  constexpr std::size_t least_pooled_bytes = 4 << 20;
-  struct Pooled {
-    BlockPool pool;
-    Block block;
-  };
+  // Faults on small pages would cost more than filling them does.
+  constexpr std::size_t huge_page_bytes = 2 << 20;
   struct alignas(alignment) Line {
     std::array<std::byte, alignment> bytes;
   };
@@ -147,13 +153,20 @@ Pinned fill_memory(std::size_t size, const std::function<void(std::span<std::byt
     fill(bytes);
     return Pinned(bytes, std::move(owner));
   };
-  if (size < least_pooled_bytes) {
+  if (size < 2 * huge_page_bytes) {
     const auto lines = std::make_shared<std::vector<Line>>(size / alignment + 1);
     return filled(lines->data(), lines);
   }
-  const auto pooled = std::make_shared<Pooled>();
-  pooled->block = pooled->pool.allocate(size);
-  return filled(pooled->block.data(), pooled);
+  std::size_t space = size + huge_page_bytes;
+  void* start = mmap(nullptr, space, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (start == MAP_FAILED) throw std::bad_alloc();
+  const std::shared_ptr<void> mapping(start, [space](void* whole) { munmap(whole, space); });
+  auto* const data = static_cast<std::byte*>(std::align(huge_page_bytes, size, start, space));
+  // The header takes a part of a round size just past a huge page, so the tail gets small ones.
+  std::byte* const tail = data + size / huge_page_bytes * huge_page_bytes;
+  madvise(mapping.get(), tail - static_cast<std::byte*>(mapping.get()), MADV_HUGEPAGE);
+  madvise(tail, data + space - tail, MADV_NOHUGEPAGE);
+  return filled(data, mapping);
 }
 
 }  // namespace landfall::checkpoint

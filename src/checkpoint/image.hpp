@@ -31,11 +31,38 @@ struct Contents {
   std::vector<RestoredBlock> blocks{};
 };
 
-/// Hands the image of `blocks` to `write`, piece by piece.
-void write_image(const Label& label, PartId part, std::span<const SavedBlock> blocks,
-                 const std::function<void(std::span<const std::byte>)>& write);
-Pinned make_image(const Label& label, PartId part, std::span<const SavedBlock> blocks);
+/// Of an image with no blocks.
+inline constexpr std::size_t empty_image_bytes = 64;
 
+/// Gives the image of `blocks`, piece by piece. It reads each block once, under a guard, since the
+/// file behind one may be truncated at any moment.
+class ImageSource {
+ public:
+  ImageSource(const Label& label, PartId part, std::span<const SavedBlock> blocks);
+  ImageSource(const ImageSource&) = delete;
+
+  [[nodiscard]] std::size_t left() const { return size_ - taken_; }
+  /// Fills all of `piece` with the next bytes. Throws `invalid_argument` for an unreadable block.
+  void take(std::span<std::byte> piece);
+
+ private:
+  std::span<const std::byte> next_run();
+
+  PartId part_;
+  std::string head_;                    ///< The header and the index.
+  std::span<const SavedBlock> blocks_;  ///< Those that have not been begun.
+  std::span<const std::byte> run_;      ///< What is left of the head, a block or some padding.
+  std::size_t size_;
+  std::size_t taken_ = 0;
+  std::uint64_t checksum_ = 0;
+};
+
+/// `before_piece` may throw, to give up.
+Pinned make_image(
+    const Label& label, PartId part, std::span<const SavedBlock> blocks,
+    const std::function<void()>& before_piece = [] {});
+
+bool has_later_format(const Pinned& image);
 /// Checks every byte. Throws `bad_checkpoint`, with `source` in the message, if one is wrong.
 Contents read_image(const Pinned& image, std::string_view source);
 /// Also throws unless it is that part of that checkpoint.

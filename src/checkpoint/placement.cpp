@@ -14,11 +14,15 @@ Hosts::Hosts(std::span<const Site> sites) : host_(sites.size()), partner_(sites.
   std::iota(order.begin(), order.end(), 0);
   host_ = order;
   for (const auto mark : {&Site::kernel, &Site::address}) {
-    if (std::ranges::count(sites, sites.front().*mark, mark) == count) continue;
+    std::vector<Seat> joined = host_;
     std::map<std::uint64_t, Seat> first_seat;
-    for (const Seat seat : order)
-      host_[seat] = first_seat.try_emplace(sites[seat].*mark, seat).first->second;
-    break;
+    for (const Seat seat : order) {
+      const Seat first = first_seat.try_emplace(sites[seat].*mark, seat).first->second;
+      const Seat lower = std::min(joined[first], joined[seat]);
+      const Seat higher = std::max(joined[first], joined[seat]);
+      if (lower != higher) std::ranges::replace(joined, higher, lower);
+    }
+    if (std::ranges::count(joined, 0) != count) host_ = std::move(joined);
   }
 
   // Neighbouring hosts tend to fail together, so a partner is half the job away.

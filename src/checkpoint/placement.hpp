@@ -20,8 +20,8 @@ using Seat = std::uint32_t;
 
 class Hosts {
  public:
-  /// `sites` is indexed by seat. Hosts are told apart by their kernels, or if those are all the
-  /// same by their addresses. Where the job has only one host, each process counts as one.
+  /// `sites` is indexed by seat. Members share a host if they share a kernel or an address, unless
+  /// that makes one host of all. Where the job has only one host, each process counts as one.
   explicit Hosts(std::span<const Site> sites);
 
   [[nodiscard]] bool are_apart(Seat one, Seat other) const { return host_[one] != host_[other]; }

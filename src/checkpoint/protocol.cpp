@@ -1,215 +1,252 @@
 #include "checkpoint/protocol.hpp"
 
 #include <algorithm>
-#include <random>
 
 #include "checkpoint/failure.hpp"
 
 namespace landfall::checkpoint {
 namespace {
 
-// A commit's note is this and a label.
+// A commit's note is the first of these and a label, or the second and an entry.
 constexpr std::string_view saved_note = "LFCKPT1 saved ";
+constexpr std::string_view removing_note = "LFCKPT2 removing ";
+/// Says that the work is done, and that the folder has yet to be cleared.
+constexpr std::uint64_t removing_commit = final_commit - 1;
 
-std::string note_for(const Label& label) {
-  return std::string(saved_note).append(reinterpret_cast<const char*>(&label), sizeof label);
+std::string note_of(std::string_view words, const auto& value) {
+  return std::string(words).append(reinterpret_cast<const char*>(&value), sizeof value);
 }
 
-Label label_in(std::string_view note) {
-  if (!note.starts_with(saved_note) || note.size() != saved_note.size() + sizeof(Label)) {
+template <typename Value>
+Value value_in(std::string_view note, std::string_view words) {
+  if (!note.starts_with(words) || note.size() != words.size() + sizeof(Value)) {
     fail(ErrorCode::invalid_argument,
          "the job's last commit is not a checkpoint: the program must not call View::commit too");
   }
-  return wire::load<Label>(std::as_bytes(std::span(note.substr(saved_note.size()))));
-}
-
-/// `blocks` is sorted by part.
-void for_each_part(std::span<const SavedBlock> blocks, const auto& visit) {
-  while (!blocks.empty()) {
-    const PartId part = blocks.front().part;
-    const auto count =
-        std::ranges::upper_bound(blocks, part, {}, &SavedBlock::part) - blocks.begin();
-    visit(part, blocks.first(count));
-    blocks = blocks.subspan(count);
-  }
+  return wire::load<Value>(std::as_bytes(std::span(note.substr(words.size()))));
 }
 
 }  // namespace
 
-Protocol::Protocol(const CheckpointOptions& options)
-    : options_hash_(crc64(std::as_bytes(std::span(options.subject)), options.folder.empty())) {
-  if (!options.folder.empty()) folder_.emplace(options.folder, options.subject);
+Protocol::Protocol(const Channel& node, const Waiter& waiter, const CheckpointOptions& options,
+                   std::uint64_t run)
+    : waiter_(waiter),
+      options_hash_(crc64(std::as_bytes(std::span(options.subject)), options.folder.empty())) {
+  if (!options.folder.empty()) folder_.emplace(node, waiter, options, run);
 }
 
 Restored Protocol::restore(const View& view, std::vector<PartId> parts) {
   if (view.committed() && view.committed()->number == final_commit) stage_ = Stage::finished;
-  if (stage_ == Stage::finished) return {.state = Restored::State::finished};
-  if (!group_ || group_->view().number() != view.number()) {
+  if (stage_ != Stage::finished && (!group_ || group_->view().number() != view.number())) {
     stage_ = Stage::outside;
-    group_.emplace(view);
+    group_.emplace(view, waiter_);
   }
   if (stage_ == Stage::outside) enter(view);
+  if (stage_ == Stage::removing) conclude();
+  if (stage_ == Stage::finished) return {.state = Restored::State::finished};
   if (written_) commit_written();
-  if (last_.sequence == 0) return {};
 
   std::ranges::sort(parts);
   parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
-  return {.state = Restored::State::saved, .step = last_.step, .blocks = read(parts)};
+  std::vector<RestoredBlock> blocks;
+  const Error error = error_of([&] { blocks = locate_and_read(parts); });
+  is_last_given_up_ = error.code == ErrorCode::bad_checkpoint;
+  if (is_last_given_up_) parts_.note_asked(parts);
+  throw_if(error);
+  is_last_settled_ = true;
+  parts_.note_restored(*group_, last_, parts);
+  if (last_.sequence == 0) return {};
+  return {.state = Restored::State::saved, .step = last_.step, .blocks = std::move(blocks)};
 }
 
-/// Finds the checkpoint that counts: the log's, or failing that one that an earlier job has left.
 void Protocol::enter(const View& view) {
   written_.reset();
+  parts_ = {};
+  last_ = {};
+  is_last_settled_ = !folder_;
+  const std::optional<Commit>& committed = view.committed();
+  const bool is_removing = committed && committed->number == removing_commit;
   const std::uint64_t leaders_hash = group_->leaders(options_hash_);
-  Label found;
   group_->together([&] {
     if (leaders_hash != options_hash_) {
       fail(ErrorCode::invalid_argument,
            "its checkpoints differ from rank {}'s in their subject, or in having a folder",
            group_->rank_at(0));
     }
-    if (view.committed()) {
-      found = label_in(view.committed()->note);
-    } else if (folder_ && group_->leads()) {
-      found = folder_->newest().value_or(Label());
+    if (is_removing) {
+      final_base_ = value_in<Entry>(committed->note, removing_note);
+    } else if (committed) {
+      last_ = value_in<Label>(committed->note, saved_note);
     }
   });
-  last_ = group_->leaders(found);
+  stage_ = is_removing ? Stage::removing : Stage::open;
+  if (folder_ && last_.sequence > 0) folder_->note_saved(last_);
+  if (!folder_) parts_.note_found(last_);
   copies_.keep_only(last_);
-  stage_ = Stage::open;
+}
+
+void Protocol::locate() {
+  const Stage stage = std::exchange(stage_, Stage::outside);  // If the folder is refused.
+  const Survey found = folder_->locate(*group_);
+  stage_ = stage;
+  if (found.fault != Survey::Fault::none)
+    throw Exception(ErrorCode::bad_checkpoint, found.explanation);
+  last_ = found.label;
+  parts_.note_found(last_);
+}
+
+/// Another run that is saving may remove a checkpoint while this one reads it.
+std::vector<RestoredBlock> Protocol::locate_and_read(const std::vector<PartId>& parts) {
+  if (is_last_settled_) return read(parts);
+  constexpr int most_tries = 100;
+  locate();
+  for (int tries = 1;; ++tries) {
+    try {
+      return read(parts);
+    } catch (const Exception& error) {
+      if (error.code() != ErrorCode::bad_checkpoint || tries == most_tries) throw;
+      const Label tried = last_;
+      locate();
+      if (last_ == tried) throw;
+    }
+  }
 }
 
 std::vector<RestoredBlock> Protocol::read(const std::vector<PartId>& parts) {
+  if (last_.sequence == 0) return {};
   if (!folder_) copies_.spread(*group_, last_, parts);
   std::vector<RestoredBlock> blocks;
   group_->together([&] {
+    if (const auto beyond = std::ranges::lower_bound(parts, last_.parts); beyond != parts.end()) {
+      fail(ErrorCode::invalid_argument, "there is no part {} in a checkpoint of {}", *beyond,
+           last_.parts);
+    }
+    if (folder_) {
+      blocks = folder_->read(last_, parts);
+      return;
+    }
     for (const PartId part : parts) {
-      if (part >= last_.parts) {
-        fail(ErrorCode::invalid_argument, "there is no part {} in a checkpoint of {}", part,
-             last_.parts);
-      }
-      std::ranges::move(folder_ ? folder_->read(last_, part)
-                                : read_part(copies_.at(last_, part), last_, part,
-                                            fmt::format("the copy of part {}", part)),
+      waiter_.require_view();
+      const std::string source = fmt::format("the copy of part {}", part);
+      std::ranges::move(read_part(copies_.at(last_, part), last_, part, source),
                         std::back_inserter(blocks));
     }
   });
   return blocks;
 }
 
+/// A program that has never seen a part cannot have meant to give it up.
+void Protocol::require_empty(std::vector<PartId> dropped) {
+  if (dropped.empty() || is_last_given_up_) return;
+  group_->together([&] {
+    if (!folder_) {
+      std::erase_if(dropped, [this](PartId part) { return !copies_.has_blocks(last_, part); });
+    } else {
+      dropped = group_->leads() ? folder_->with_blocks(last_, dropped) : std::vector<PartId>();
+    }
+    if (dropped.empty()) return;
+    fail(ErrorCode::invalid_argument,
+         "the checkpoint of step {} has {} parts, and no member has restored part {}, which would "
+         "be lost: deal out as many parts as were saved",
+         last_.step, last_.parts, dropped.front());
+  });
+}
+
 void Protocol::save(std::uint64_t step, std::vector<SavedBlock> blocks) {
+  if (stage_ == Stage::outside) waiter_.require_view();
   if (stage_ != Stage::open)
     fail(ErrorCode::invalid_argument, "`save` must come after `restore` and before `finish`");
   // Until it is known which of the two counts, neither may be dropped to make room for a third.
   if (written_) commit_written();
   copies_.keep_only(last_);
 
-  std::ranges::stable_sort(blocks, {}, &SavedBlock::part);
-  const Label label = name_next(step, blocks);
-  try {
-    write(label, blocks);
-  } catch (const Exception& error) {
-    if (folder_ && group_->leads() && is_agreed(error.code())) folder_->remove(label);
-    throw;
-  }
-  written_ = label;
+  Plan plan = parts_.plan(*group_, last_, step, std::move(blocks));
+  require_empty(std::move(plan.dropped));
+  folder_ ? save_in_folder(std::move(plan)) : save_in_memory(plan);
+}
+
+void Protocol::save_in_folder(Plan plan) {
+  is_last_settled_ = false;
+  adopt(folder_->write(*group_, plan.label, std::move(plan.share), !is_last_given_up_));
+  throw_if(commit({last_.sequence, note_of(saved_note, last_)}));
+  folder_->remove_previous(*group_);
+}
+
+void Protocol::save_in_memory(const Plan& plan) {
+  group_->together([&] {
+    for (const PartId part : plan.share.parts) {
+      copies_.add(plan.label, part,
+                  make_image(plan.label, part, plan.share.blocks_of(part),
+                             [this] { waiter_.require_view(); }));
+    }
+  });
+  copies_.spread(*group_, plan.label, {});
+  written_ = plan.label;
   commit_written();
 }
 
-/// Also checks that the members' blocks make up one checkpoint.
-Label Protocol::name_next(std::uint64_t step, std::span<const SavedBlock> blocks) {
-  std::random_device device;
-  const std::uint64_t own_parts = blocks.empty() ? 0 : std::uint64_t{blocks.back().part} + 1;
-  const auto merge = [](Label lower, const Label& higher) {
-    lower.parts = std::max(lower.parts, higher.parts);
-    return lower;
-  };
-  const Label own{last_.sequence + 1, std::uniform_int_distribution<std::uint64_t>()(device), step,
-                  own_parts};
-  const Label label = group_->reduce(std::vector{own}, merge).front();
-  if (label.parts > max_parts) {
-    fail(ErrorCode::invalid_argument,
-         "a checkpoint has at most {} parts, and one has the number {}", max_parts,
-         label.parts - 1);
-  }
-
-  // The last two count the members that have another step, and the null buffers.
-  std::vector<std::uint32_t> counts(label.parts + 2);
-  for_each_part(blocks, [&](PartId part, auto) { counts[part] = 1; });
-  counts[label.parts] = step != label.step ? 1 : 0;
-  counts.back() = std::ranges::any_of(blocks, [](const SavedBlock& block) {
-    return block.bytes.bytes().data() == nullptr && !block.bytes.bytes().empty();
-  });
-  counts = group_->reduce(std::move(counts), Reduce::sum);
-  if (counts.back() != 0) fail(ErrorCode::invalid_argument, "a block to save is a null pointer");
-  if (counts[label.parts] != 0) {
-    fail(ErrorCode::invalid_argument, "rank {} saves step {}, and other members another",
-         group_->rank_at(0), label.step);
-  }
-  for (PartId part = 0; part < label.parts; ++part) {
-    if (counts[part] == 1) continue;
-    fail(ErrorCode::invalid_argument, "{} members save part {}, and exactly one must", counts[part],
-         part);
-  }
-  return label;
-}
-
-void Protocol::write(const Label& label, std::span<const SavedBlock> blocks) {
-  group_->together([&] {
-    for_each_part(blocks, [&](PartId part, std::span<const SavedBlock> its_blocks) {
-      folder_ ? folder_->write(label, part, its_blocks)
-              : copies_.add(label, part, make_image(label, part, its_blocks));
-    });
-  });
-  if (!folder_) return copies_.spread(*group_, label, {});
-  group_->together([&] {
-    if (group_->leads()) folder_->require_all_parts(label);
-  });
-}
-
 void Protocol::commit_written() {
-  commit({written_->sequence, note_for(*written_)});
-  if (folder_) {
-    group_->together([&] {
-      if (!group_->leads()) return;
-      folder_->seal(*written_);
-      folder_->remove_before(written_->sequence);
-    });
-  }
-  last_ = *std::exchange(written_, std::nullopt);
+  throw_if(commit({written_->sequence, note_of(saved_note, *written_)}));
+  adopt(*std::exchange(written_, std::nullopt));
   copies_.keep_only(last_);
+}
+
+void Protocol::adopt(const Label& saved) {
+  last_ = saved;
+  is_last_settled_ = true;
+  is_last_given_up_ = false;
+  parts_.note_saved();
 }
 
 void Protocol::finish() {
   if (stage_ == Stage::finished) return;
-  if (stage_ == Stage::outside)
+  if (stage_ == Stage::outside) {
+    waiter_.require_view();
     fail(ErrorCode::invalid_argument, "`finish` must come after `restore`");
-  stage_ = Stage::finishing;
-  written_.reset();
-  group_->together([] {});  // Until a member has called, its results may not be safe.
-  commit({final_commit});
-  if (folder_) {
-    group_->together([&] {
-      // That includes any checkpoint whose commit is in doubt.
-      if (group_->leads()) folder_->remove_before(last_.sequence + 2);
-    });
   }
+  group_->together([] {});  // Until a member has called, its results may not be safe.
+  if (stage_ == Stage::open) {
+    if (folder_) folder_->require_no_successor(*group_);
+    if (!written_) require_empty(parts_.unrestored());
+    stage_ = Stage::closing;
+    written_.reset();
+  }
+  if (folder_ && stage_ == Stage::closing) {
+    final_base_ = folder_->base();
+    commit_patiently({removing_commit, note_of(removing_note, final_base_)});
+    stage_ = Stage::removing;
+  }
+  conclude();
+}
+
+/// The final commit comes last, since nothing after it can fail the job or is sure to happen.
+void Protocol::conclude() {
+  if (folder_) folder_->remove_all(*group_, final_base_);
+  commit_patiently({final_commit});
   stage_ = Stage::finished;
   copies_ = {};
 }
 
 /// All members commit, so that each has the entry in its copy of the log before any drops the last
 /// checkpoint. A keeper that is down costs this checkpoint, and the view goes on.
-void Protocol::commit(Commit commit) {
-  group_->together([&] {
-    const Error error = block_on([&](Callback done) {
-                          group_->view().commit(std::move(commit), std::move(done));
-                        }).error;
+Error Protocol::commit(const Commit& commit) {
+  return group_->agree_on([&] {
+    const Error error = error_of([&] {
+      waiter_.await([&](Callback done) { group_->view().commit(commit, std::move(done)); });
+    });
     if (!error) return;
     const bool ends_view = error.code == ErrorCode::revoked || error.code == ErrorCode::replaced ||
                            error.code == ErrorCode::closed;
     throw Exception(ends_view ? error.code : ErrorCode::bad_checkpoint, error.message);
   });
+}
+
+/// A program has no later call with which to make up for a `finish` that has failed.
+void Protocol::commit_patiently(const Commit& commit) {
+  constexpr int most_tries = 6;  // Each waits for the keeper for `peer_timeout`.
+  for (int tries = 1; const Error error = this->commit(commit); ++tries) {
+    if (tries == most_tries) throw_if(error);
+  }
 }
 
 }  // namespace landfall::checkpoint

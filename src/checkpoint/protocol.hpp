@@ -4,8 +4,9 @@
 #include <vector>
 
 #include "checkpoint/copies.hpp"
-#include "checkpoint/folder.hpp"
 #include "checkpoint/group.hpp"
+#include "checkpoint/parts.hpp"
+#include "checkpoint/shared_folder.hpp"
 
 namespace landfall::checkpoint {
 
@@ -13,30 +14,51 @@ namespace landfall::checkpoint {
 /// `Exception`. docs/design/checkpoints.md gives the reasons for their order.
 class Protocol {
  public:
-  explicit Protocol(const CheckpointOptions& options);
+  /// `run` is random, and the same in all processes of this run.
+  Protocol(const Channel& node, const Waiter& waiter, const CheckpointOptions& options,
+           std::uint64_t run);
 
   Restored restore(const View& view, std::vector<PartId> parts);
   void save(std::uint64_t step, std::vector<SavedBlock> blocks);
   void finish();
 
+  /// Whether the members' memory holds a checkpoint that may still be needed.
+  [[nodiscard]] bool relies_on_copies() const {
+    return !folder_ && stage_ != Stage::finished && (last_.sequence > 0 || written_);
+  }
+
  private:
-  enum class Stage : std::uint8_t { outside, open, finishing, finished };
+  /// From `closing` on all members have called `finish`, and from `removing` on the log says so.
+  enum class Stage : std::uint8_t { outside, open, closing, removing, finished };
 
   void enter(const View& view);
+  void locate();
+  std::vector<RestoredBlock> locate_and_read(const std::vector<PartId>& parts);
   std::vector<RestoredBlock> read(const std::vector<PartId>& parts);
-  Label name_next(std::uint64_t step, std::span<const SavedBlock> blocks);
-  void write(const Label& label, std::span<const SavedBlock> blocks);
+  void require_empty(std::vector<PartId> dropped);
+  void save_in_folder(Plan plan);
+  void save_in_memory(const Plan& plan);
   void commit_written();
-  void commit(Commit commit);
+  void adopt(const Label& saved);
+  void conclude();
+  Error commit(const Commit& commit);
+  void commit_patiently(const Commit& commit);
 
+  Waiter waiter_;
   std::uint64_t options_hash_;
-  std::optional<Folder> folder_;
+  std::optional<SharedFolder> folder_;
   Copies copies_;
   std::optional<Group> group_;
+  Parts parts_;
   Stage stage_ = Stage::outside;
   Label last_{};  ///< The checkpoint that counts. Its sequence is 0 if there is none.
-  /// A whole checkpoint whose commit has not been seen to succeed, though it may have.
+  /// Whether `restore` gives `last_` without a look at the folder, as several calls in a row must.
+  bool is_last_settled_ = false;
+  /// Whether `restore` has failed on it, so that a program that goes on has started again.
+  bool is_last_given_up_ = false;
+  /// A whole checkpoint in memory whose commit has not been seen to succeed, though it may have.
   std::optional<Label> written_;
+  Entry final_base_{};  ///< The folder's base when the work ended.
 };
 
 }  // namespace landfall::checkpoint

@@ -62,6 +62,7 @@ class Core : public std::enable_shared_from_this<Core> {
   const std::shared_ptr<ReadyQueue> inspections = OrderedQueue(*queue).shared_state();
   std::shared_ptr<void> collectives_state;
   std::shared_ptr<void> store_state;
+  std::atomic<bool> has_checkpoints = false;
   const std::shared_ptr<HandlerGate> handler_gate = std::make_shared<HandlerGate>();
   ViewAgent views;
   net::ControlLoop loop;

@@ -1,161 +1,17 @@
 #include "landfall/checkpoints.hpp"
 
 #include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
-#include <deque>
 #include <fstream>
 #include <numeric>
-#include <set>
 #include <thread>
 
-#include "tests/support/nodes.hpp"
-#include "tests/support/transfer.hpp"
+#include "tests/checkpoint/job.hpp"
 
-namespace landfall::test {
+namespace landfall::test::saving {
 namespace {
-
-namespace fs = std::filesystem;
-using testing::AllOf;
-using testing::Each;
-using testing::Field;
-using testing::HasSubstr;
-
-constexpr PartId part_count = 4;
-
-/// A part has an empty block, a record and a tile, which differ with the part and the step.
-Bytes block_of(std::uint64_t step, PartId part, BlockKey key) {
-  return pattern(std::array{0UL, 100UL, mib + 1}.at(key), step * 1000 + part * 10UL + key);
-}
-
-auto all_succeed() { return Each(Field(&Error::code, ErrorCode::ok)); }
-auto all_fail_with(ErrorCode code, const std::string& words) {
-  return Each(AllOf(Field(&Error::code, code), Field(&Error::message, HasSubstr(words))));
-}
-
-/// A job in this process, whose members make each call together.
-class Job {
- public:
-  Job(Rank size, const CheckpointOptions& options) : Job(size, [=](Rank) { return options; }) {}
-  Job(Rank size, std::function<CheckpointOptions(Rank)> options)
-      : nodes(size), options_(std::move(options)) {
-    nodes.start_keeper();
-    for (Rank rank = 0; rank < size; ++rank) members.try_emplace(rank, nodes[rank], options_(rank));
-    next_view();
-  }
-
-  void next_view() {
-    for (auto& [rank, next] :
-         on_all<NextView>([&](Rank rank, auto then) { nodes[rank].next_view(then); })) {
-      if (!next.ok()) throw std::runtime_error(next.error.message);
-      views[rank] = next.view;
-    }
-  }
-  /// The rank goes with all that it holds.
-  void lose(Rank rank) {
-    members.erase(rank);
-    nodes.destroy(rank);
-  }
-  void replace(Rank rank) {
-    members.erase(rank);
-    nodes.replace(rank);
-    members.try_emplace(rank, nodes[rank], options_(rank));
-  }
-
-  [[nodiscard]] std::vector<PartId> parts_of(Rank rank) const {
-    std::vector<PartId> parts;
-    const std::vector<Rank> owners = deal_parts(views.at(rank), part_count);
-    for (PartId part = 0; part < part_count; ++part) {
-      if (owners[part] == rank) parts.push_back(part);
-    }
-    return parts;
-  }
-  std::vector<SavedBlock> blocks_of(Rank rank, std::uint64_t step) {
-    std::vector<SavedBlock> blocks;
-    for (const BlockKey key : {0, 1, 2}) {
-      for (const PartId part : parts_of(rank))
-        blocks.push_back({part, key, memory_.emplace_back(block_of(step, part, key))});
-    }
-    return blocks;
-  }
-
-  template <typename Result = Completion>
-  std::map<Rank, Result> on_all(const auto& post) {
-    std::map<Rank, Inbox<Result>> inboxes;
-    for (const auto& [rank, member] : members) post(rank, inboxes[rank]);
-    std::map<Rank, Result> results;
-    for (const auto& [rank, inbox] : inboxes) results[rank] = inbox.next();
-    return results;
-  }
-  std::vector<Error> errors_of(const auto& post) {
-    std::vector<Error> errors;
-    for (const auto& [rank, done] : on_all(post)) errors.push_back(done.error);
-    return errors;
-  }
-
-  std::vector<Error> save(std::uint64_t step) {
-    auto errors = errors_of(
-        [&](Rank rank, auto done) { members.at(rank).save(step, blocks_of(rank, step), done); });
-    for (Bytes& block : memory_) std::ranges::fill(block, std::byte{});
-    return errors;
-  }
-
-  /// Checks that all members get the same step, and the bytes of that step.
-  std::vector<Error> restore() {
-    std::vector<Error> errors;
-    std::set<std::pair<Restored::State, std::uint64_t>> found;
-    for (const auto& [rank, restored] : on_all<Restored>([&](Rank rank, auto then) {
-           members.at(rank).restore(views[rank], parts_of(rank), then);
-         })) {
-      errors.push_back(restored.error);
-      found.emplace(state = restored.state, step = restored.step);
-      const bool has_blocks = restored.ok() && state == Restored::State::saved;
-      EXPECT_EQ(restored.blocks.size(), has_blocks ? 3 * parts_of(rank).size() : 0);
-      for (std::size_t i = 0; i < restored.blocks.size(); ++i) {
-        const auto& [part, key, bytes] = restored.blocks[i];
-        EXPECT_EQ(part, parts_of(rank).at(i / 3));
-        EXPECT_TRUE(key == i % 3 && std::ranges::equal(bytes, block_of(step, part, key)));
-      }
-    }
-    EXPECT_EQ(found.size(), 1);
-    return errors;
-  }
-  void expect_to_resume_from(std::uint64_t expected) {
-    next_view();
-    EXPECT_THAT(restore(), all_succeed());
-    EXPECT_EQ(step, expected);
-  }
-  void start_and_save(std::uint64_t first_step) {
-    EXPECT_THAT(restore(), all_succeed());
-    EXPECT_EQ(state, Restored::State::fresh);
-    EXPECT_THAT(save(first_step), all_succeed());
-  }
-
-  Nodes nodes;
-  std::map<Rank, View> views;
-  // From the last restore.
-  Restored::State state{};
-  std::uint64_t step = 0;
-
- private:
-  std::function<CheckpointOptions(Rank)> options_;
-  std::deque<Bytes> memory_;
-
- public:
-  std::map<Rank, Checkpoints> members;
-};
-
-class InAFolder : public testing::Test {
- protected:
-  [[nodiscard]] std::size_t attempts() const {
-    return std::distance(fs::directory_iterator(options_.folder), {});
-  }
-  [[nodiscard]] fs::path file(const std::string& name) const {
-    return fs::directory_iterator(options_.folder)->path() / name;
-  }
-
-  TemporaryFolder folder_;
-  CheckpointOptions options_{folder_.path() / "new/folder", "a test"};
-};
 
 class Anywhere : public InAFolder, public testing::WithParamInterface<bool> {
  protected:
@@ -252,7 +108,6 @@ TEST_P(Anywhere, MisuseFailsAllMembersAlikeAndLosesNothing) {
     });
   };
   EXPECT_THAT(save_with(21, {{2}}), refused("and other members another"));
-  EXPECT_THAT(save_with(20, {}), refused("0 members save part 2"));
   EXPECT_THAT(save_with(20, {{2}, {1}}), refused("2 members save part 1"));
   EXPECT_THAT(save_with(20, {{UINT32_MAX}}), refused("at most 262144 parts"));
   EXPECT_THAT(save_with(20, {{2, 0, {nullptr, 8}}}), refused("null pointer"));
@@ -266,6 +121,125 @@ TEST_P(Anywhere, MisuseFailsAllMembersAlikeAndLosesNothing) {
     EXPECT_THAT(std::vector{restored.error}, refused("rank 3: there is no part 4"));
   }
   job_.expect_to_resume_from(10);
+}
+
+TEST_P(Anywhere, AnyPartsMayBeEmpty) {
+  EXPECT_THAT(job_.restore(), all_succeed());
+  std::uint64_t step = 0;
+  for (const std::set<Rank>& idle : {std::set<Rank>{3}, {0, 2}, {0, 1, 2, 3}, {}}) {
+    ++step;
+    EXPECT_THAT(job_.errors_of([&](Rank rank, auto done) {
+      job_.members.at(rank).save(
+          step, idle.contains(rank) ? std::vector<SavedBlock>() : job_.blocks_of(rank, step), done);
+    }),
+                all_succeed());
+    job_.replace(3);
+    job_.next_view();
+    for (const auto& [rank, restored] : job_.on_all<Restored>([&](Rank own, auto then) {
+           job_.members.at(own).restore(job_.views[own], {own}, then);
+         })) {
+      EXPECT_EQ(restored.step, step) << restored.error.message;
+      EXPECT_EQ(restored.blocks.size(), idle.contains(rank) ? 0 : 3);
+    }
+  }
+}
+
+TEST_P(Anywhere, APartThatNobodyHasRestoredIsKept) {
+  job_.start_and_save(10);
+  job_.lose(3);
+  job_.next_view();
+  job_.on_all<Restored>(
+      [&](Rank rank, auto then) { job_.members.at(rank).restore(job_.views[rank], {rank}, then); });
+  const auto refused = all_fail_with(ErrorCode::invalid_argument, "no member has restored part 3");
+  const auto save_three = [&](Rank rank, auto done) {
+    job_.members.at(rank).save(20, {{rank}}, done);
+  };
+  EXPECT_THAT(job_.errors_of(save_three), refused);
+  EXPECT_THAT(job_.finish(), refused);
+  job_.expect_to_resume_from(10);
+  EXPECT_THAT(job_.errors_of(save_three), all_succeed());
+
+  // Part 3 is empty now, so nobody need want it.
+  job_.next_view();
+  job_.on_all<Restored>(
+      [&](Rank rank, auto then) { job_.members.at(rank).restore(job_.views[rank], {rank}, then); });
+  EXPECT_THAT(job_.finish(), all_succeed());
+}
+
+TEST_P(Anywhere, ABlocksFileMayBeTruncatedDuringASave) {
+  constexpr std::size_t size = 8 * mib;
+  const int file = memfd_create("block", 0);
+  void* const block = mmap(nullptr, size, PROT_READ, MAP_SHARED, file, 0);
+  EXPECT_THAT(job_.restore(), all_succeed());
+  for (int step = 1; step <= 100; ++step) {
+    ASSERT_EQ(ftruncate(file, size), 0);
+    EXPECT_THAT(
+        job_.errors_of([&](Rank rank, auto done) {
+          job_.members.at(rank).save(step, {{rank, 0, {block, rank == 3 ? size : 0}}}, done);
+          if (rank != 3) return;
+          std::this_thread::sleep_for(std::chrono::microseconds(step * 397 % 5000));
+          EXPECT_EQ(ftruncate(file, 0), 0);
+        }),
+        testing::AnyOf(all_succeed(), all_fail_with(ErrorCode::invalid_argument, "unread")));
+  }
+  munmap(block, size);
+  close(file);
+}
+
+TEST_P(Anywhere, AFailureWithNoCallbackReachesTheNextDrain) {
+  job_.start_and_save(10);
+  for (auto& [rank, member] : job_.members) member.save(20 + rank, {}, {});
+  EXPECT_THAT(job_.errors_of([&](Rank rank, auto done) { job_.nodes[rank].drain(done); }),
+              all_fail_with(ErrorCode::invalid_argument, "other members another"));
+}
+
+TEST_P(Anywhere, ANodeHasOnlyOne) {
+  const auto another = [&] { const Checkpoints second(job_.nodes[0]); };
+  const auto is_refused = testing::ThrowsMessage<Exception>(HasSubstr("only one `Checkpoints`"));
+  EXPECT_THAT(another, is_refused);
+  job_.start_and_save(10);
+  EXPECT_THAT(job_.finish(), all_succeed());
+  job_.members.erase(0);
+  EXPECT_THAT(another, is_refused);
+}
+
+TEST_P(Anywhere, AClosedNodeRestoresNothing) {
+  EXPECT_THAT(job_.restore(), all_succeed());
+  for (const Rank rank : {0, 1, 2, 3}) job_.nodes[rank].close();
+  EXPECT_THAT(job_.restore(), all_fail_with(ErrorCode::closed, ""));
+}
+
+TEST(InMemory, AMemberThatClosesWithItsCopiesEndsTheView) {
+  Job job(4, CheckpointOptions());
+  job.start_and_save(10);
+  const Inbox<Completion> receives;
+  job.views[0].channel().receive(2, 0, {}, receives);
+  job.lose(1);
+  EXPECT_THAT(receives.next(std::chrono::seconds(10)), FailedWith(ErrorCode::revoked));
+  job.expect_to_resume_from(10);
+  job.lose(3);
+  job.expect_to_resume_from(10);
+}
+
+// That is what `exit` does in a forked child.
+TEST_F(InAFolder, AChildThatFlushesItsStreamsDamagesNoPart) {
+  Job job(1, options_);
+  EXPECT_THAT(job.restore(), all_succeed());
+  const Bytes record = pattern(100);
+  const Inbox<Completion> saves;
+  job.members.at(0).save(1, std::vector<SavedBlock>(200'000, {0, 0, record}), saves);
+  while (saves.size() == 0) {
+    const pid_t child = fork();
+    if (child == 0) {
+      fcloseall();
+      raise(SIGKILL);
+    }
+    waitpid(child, nullptr, 0);
+  }
+  EXPECT_THAT(saves.next(), Succeeded());
+  const Inbox<Restored> restores;
+  job.members.at(0).restore(job.views[0], {0}, restores);
+  EXPECT_EQ(restores.next().blocks.size(), 200'000);
 }
 
 TEST_P(Anywhere, TheWorkIsNotFinishedUntilEveryMemberSaysSo) {
@@ -293,12 +267,8 @@ TEST_F(InAFolder, AKeeperWithAnOldLogForgetsNoSaveAlthoughTheLeaderIsLostToo) {
 
 TEST_P(Anywhere, ALaterViewHearsThatTheWorkIsFinished) {
   job_.start_and_save(10);
-  EXPECT_THAT(job_.errors_of([&](Rank rank, auto done) { job_.members.at(rank).finish(done); }),
-              all_succeed());
+  EXPECT_THAT(job_.finish(), all_succeed());
   job_.lose(1);
-  // A member whose `finish` has failed in the last barrier knows as little as this one.
-  job_.members.erase(2);
-  job_.members.try_emplace(2, job_.nodes[2], GetParam() ? options_ : CheckpointOptions());
   job_.expect_to_resume_from(0);
   EXPECT_EQ(job_.state, Restored::State::finished);
   EXPECT_TRUE(!GetParam() || attempts() == 0);
@@ -394,4 +364,4 @@ TEST_F(InAFolder, AFailedWriteCostsOnlyThatCheckpoint) {
 }
 
 }  // namespace
-}  // namespace landfall::test
+}  // namespace landfall::test::saving

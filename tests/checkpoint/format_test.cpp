@@ -40,9 +40,19 @@ class Format : public testing::Test {
     const Pinned made = make_image(label, 1, blocks_);
     return {made.begin(), made.end()};
   }
-  void write_whole(const Label& name) const {
-    for (const PartId part : {0, 1}) folder_.write(name, part, blocks_);
-    folder_.seal(name);
+  void write_draft(const Label& name) {
+    folder_.make_draft(name);
+    for (const PartId part : {0, 1}) folder_.write(name, part, blocks_, errand_);
+    folder_.write_seal(name, 7, errand_);
+  }
+  void write_whole(const Label& name) {
+    write_draft(name);
+    folder_.publish(name);
+  }
+  Label newest_in(const Folder& folder) {
+    const Survey survey = folder.survey(errand_);
+    if (survey.fault == Survey::Fault::none) return survey.label;
+    throw Exception(ErrorCode::bad_checkpoint, survey.explanation);
   }
   [[nodiscard]] fs::path file(const std::string& name) const {
     return path_.path() / "checkpoint-3-0000000000000abc" / name;
@@ -52,11 +62,22 @@ class Format : public testing::Test {
   const std::string even_ = std::string(127, 'c') + 'd';
   const std::vector<SavedBlock> blocks_{{1, 9, odd_}, {1, UINT64_MAX, {}}, {1, 2, even_}};
   const test::TemporaryFolder path_;
-  const Folder folder_{path_.path(), "survey 7"};
+  const Folder folder_{path_.path(), {"survey 7"}};
+  Errand errand_;
 };
 
 TEST_F(Format, AnImageGivesItsBlocksBack) {
   expect_contents(read_part(pinned(image()), label, 1, "it"));
+}
+
+TEST_F(Format, AnImageIsTheSameInPiecesOfAnySize) {
+  const Bytes whole = image();
+  for (std::size_t piece = 1; piece < whole.size(); ++piece) {
+    Bytes joined(whole.size());
+    for (ImageSource source(label, 1, blocks_); source.left() > 0;)
+      source.take(std::span(joined).last(source.left()).first(std::min(piece, source.left())));
+    ASSERT_EQ(joined, whole) << piece;
+  }
 }
 
 TEST_F(Format, EveryFlippedBitAndEveryOtherLengthIsRefused) {
@@ -81,19 +102,19 @@ TEST_F(Format, ALaterVersionIsNamed) {
 }
 
 TEST_F(Format, AFolderOfVersionOneStillOpens) {
-  const Folder released(RELEASED_FILES, "survey 7");
-  ASSERT_EQ(released.newest(), label);
-  expect_contents(released.read(label, 1));
+  const Folder released(RELEASED_FILES "/format-1", {"survey 7"});
+  ASSERT_EQ(newest_in(released), label);
+  expect_contents(released.read(label, 1, errand_));
 }
 
 TEST_F(Format, OnlyASealedCheckpointIsFound) {
-  EXPECT_EQ(Folder(path_.path() / "absent", "").newest(), std::nullopt);
+  EXPECT_EQ(newest_in({path_.path() / "absent", {}}), Label());
   write_whole(label);
-  for (const PartId part : {0, 1}) folder_.write(later, part, blocks_);
-  EXPECT_EQ(folder_.newest(), label);
-  folder_.seal(later);
-  EXPECT_EQ(folder_.newest(), later);
-  expect_contents(folder_.read(later, 0));
+  write_draft(later);
+  EXPECT_EQ(newest_in(folder_), label);
+  folder_.publish(later);
+  EXPECT_EQ(newest_in(folder_), later);
+  expect_contents(folder_.read(later, 0, errand_));
 }
 
 TEST_F(Format, AFileFromElsewhereIsRefused) {
@@ -101,28 +122,33 @@ TEST_F(Format, AFileFromElsewhereIsRefused) {
   write_whole(later);
   const fs::path newer = path_.path() / "checkpoint-4-0000000000000def";
   fs::copy(file("part-0"), file("part-1"), fs::copy_options::overwrite_existing);
-  EXPECT_THAT([&] { return folder_.read(label, 1); }, is_refused_with("holds part 0, not part 1"));
+  EXPECT_THAT([&] { return folder_.read(label, 1, errand_); },
+              is_refused_with("holds part 0, not part 1"));
   fs::copy(file("part-0"), newer, fs::copy_options::overwrite_existing);
-  EXPECT_THAT([&] { return folder_.read(later, 0); },
+  EXPECT_THAT([&] { return folder_.read(later, 0, errand_); },
               is_refused_with("belongs to another checkpoint, of step 40"));
   fs::copy(file("sealed"), newer, fs::copy_options::overwrite_existing);
-  EXPECT_THAT([&] { return folder_.newest(); }, is_refused_with("is not the seal of"));
+  EXPECT_THAT([&] { return newest_in(folder_); }, is_refused_with("is not the seal of"));
 }
 
 TEST_F(Format, AnotherSubjectIsRefused) {
   write_whole(label);
-  EXPECT_THAT([&] { return Folder(path_.path(), "survey\n8").newest(); },
-              is_refused_with(R"(of "survey 7", and this job is "survey\n8")"));
+  EXPECT_THAT(
+      [&] {
+        return newest_in({path_.path(), {"survey\n8"}});
+      },
+      is_refused_with(R"(of "survey 7", and this job is "survey\n8")"));
 }
 
 TEST_F(Format, RemovingSparesNewerCheckpointsAndTheUsersFiles) {
   write_whole(label);
   write_whole(later);
   std::ofstream(path_.path() / "checkpoint-1-notes") << "mine";
-  folder_.remove_before(later.sequence);
+  for (const Entry& entry : folder_.survey(errand_).outdated)
+    folder_.erase(folder_.withdraw(entry));
   EXPECT_FALSE(exists(file("")));
   EXPECT_TRUE(exists(path_.path() / "checkpoint-1-notes"));
-  EXPECT_EQ(folder_.newest(), later);
+  EXPECT_EQ(newest_in(folder_), later);
 }
 
 }  // namespace

@@ -38,6 +38,12 @@ TEST(Placement, TwoInterfacesOfOneMachineAreOneHost) {
   EXPECT_EQ(hosts.partner_of(0), 1);
 }
 
+TEST(Placement, ContainersWithKernelIdsOfTheirOwnAtOneAddressAreOneHost) {
+  const Hosts hosts(std::vector<Site>{{1, 10}, {2, 20}, {3, 10}, {4, 20}});
+  EXPECT_FALSE(hosts.are_apart(0, 2));
+  EXPECT_EQ(hosts.partner_of(0), 1);
+}
+
 TEST(Placement, PartsStayWithTheirRanksAndTheRestAreSpread) {
   EXPECT_THAT(deal(std::vector<Rank>{0, 2, 3}, 5), ElementsAre(0, 3, 2, 3, 2));
   EXPECT_THAT(deal(std::vector<Rank>{0, 2, 7}, 3), ElementsAre(0, 7, 2));

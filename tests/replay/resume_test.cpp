@@ -147,13 +147,13 @@ TEST_F(Resuming, StartsAgainIfBothCopiesOfAPartAreLost) {
 
 TEST_F(Resuming, ANewJobOnFewerRanksGoesOnFromTheFolder) {
   generate_seismic();
-  const launch::Command options{"--ranks=6", "--checkpoint-dir", path("saved")};
+  const launch::Command options{"--ranks=6", "--checkpoint-dir", path("kept")};
   start(6, options);
   await("saved");
   job_.reset();
-  fs::copy(path("saved"), path("damaged"), fs::copy_options::recursive);
+  fs::copy(path("kept"), path("damaged"), fs::copy_options::recursive);
 
-  start(3, {"--checkpoint-dir", path("saved")});
+  start(3, {"--checkpoint-dir", path("kept")});
   expect_all_to_end_with("in 6 parts\", and this job is");
 
   for (const auto& attempt : fs::directory_iterator(path("damaged")))
@@ -163,7 +163,7 @@ TEST_F(Resuming, ANewJobOnFewerRanksGoesOnFromTheFolder) {
 
   start(4, options);
   EXPECT_GT(expect_the_digest({0, 1, 2, 3})["resumed_tasks"], 0);
-  EXPECT_TRUE(fs::is_empty(path("saved")));
+  EXPECT_TRUE(fs::is_empty(path("kept")));
 }
 
 TEST_F(Resuming, KeepsItsCheckpointUntilTheReportIsWrittenAndUsesItWithoutTakingMore) {

@@ -134,14 +134,18 @@ TEST_F(Tomography, ARankZeroThatWakesLateDoesNotShutOutItsReplacement) {
   EXPECT_NO_THROW(replacement->write("checkpoint", "new"));
 }
 
-TEST_F(Tomography, ARankThatJoinsWhileTheOthersFinishSucceeds) {
-  invert("first", 1);
-  launch::LocalJob job({.ranks = 2, .output = launch::Output::captured});
-  job.start(1, command("late"), {{"LANDFALL_JOIN_TIMEOUT", "5"}});
-  while (!exists(job.job_dir() / "rank-1")) ASSERT_FALSE(job.wait(1, 1ms)) << job.errors(1);
-  std::filesystem::copy(folder / "first", folder / "late");
-  const std::optional exit = job.wait(1, 120s);
-  EXPECT_TRUE(exit && exit->ok()) << job.errors(1);
+TEST_F(Tomography, ARestartedRankSucceedsOnlyIfItsOwnJobHasFinished) {
+  for (const bool finishes : {true, false}) {
+    // The second job finds the first one's results in its folder.
+    launch::Command words = command("result");
+    if (!finishes) words.insert(words.end(), {"--kill", "0:50", "--kill", "1:50"});
+    launch::LocalJob job({.ranks = 2, .command = words, .output = launch::Output::captured});
+    job.start_keeper(program("landfall"));
+    for (const Rank rank : {0, 1}) ASSERT_EQ(job.wait(rank, 120s).value().ok(), finishes);
+    if (!finishes) job.retire({0, 1});
+    job.restart(1);
+    EXPECT_EQ(job.wait(1, 120s).value().ok(), finishes) << job.errors(1);
+  }
 }
 
 TEST_F(Tomography, GoesOnWithFewerRanks) {

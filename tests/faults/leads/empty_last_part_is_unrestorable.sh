@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K1, K3. At step 3 the highest of three parts has no blocks. The next job, with the same loop, must restore the last step that
 # was confirmed: 3, or 2 if that save was refused. CONTROL=1: it is the middle part that has none.
-# Known issue: step .*was confirmed and took the place of step .*In the next job,
 source "$(dirname "$0")/lib.sh"
 build particles
 scenario <<'END'

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K3, K4. One program confirms step 3, with a folder and the default subject. Another program is then given that folder. It must
 # not get those blocks as its own, nor delete them. Refusing a folder without a subject is fine. CONTROL=1: each sets a subject.
-# Known issue: another program restored step .*with .*blocks and exited with .*The
 source "$(dirname "$0")/lib.sh"
 build ../saves/saver
 build particles

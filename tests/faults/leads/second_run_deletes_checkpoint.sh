@@ -2,7 +2,6 @@
 # K1, K3. A job has confirmed step 2 and runs on. It is submitted a second time, and that run resumes and saves step 3. Then a rank of
 # the first run is killed. The first run must restore step 2, unless one of the two was refused the folder or told that it had lost it.
 # CONTROL=1: there is no second run.
-# Known issue: the second run saved step .*When the first lost a rank, restore
 source "$(dirname "$0")/lib.sh"
 build ../saves/saver
 scenario <<'END'

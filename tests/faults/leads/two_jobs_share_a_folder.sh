@@ -2,7 +2,6 @@
 # K1, K3, K4. Two jobs with different subjects are started with one folder, before either has saved. Survey 12 confirms step 2.
 # Survey 13 then saves and finishes. Survey 12 is killed and started again, and must resume from the step that it confirmed.
 # Either job may be refused the folder instead. CONTROL=1: survey 13 starts after survey 12 has saved.
-# Known issue: survey .*confirmed step .*and survey .*ran beside it and exited with
 source "$(dirname "$0")/lib.sh"
 build ../saves/saver
 scenario <<'END'

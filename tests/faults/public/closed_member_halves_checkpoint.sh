@@ -2,7 +2,6 @@
 # K1, K2 ("hosts may go one by one"). Four ranks, with `landfall keeper` beside them, save in memory and then
 # work as a task farm. Rank 1 throws, which destroys its node, and exits with 1. 15 s later, rank 3 is
 # killed. The checkpoint must still be there. CONTROL=1: rank 1 is killed instead.
-# Known issue: s after rank .*had failed, the job was still in view .*; after one
 source "$(dirname "$0")/lib.sh"
 build solver
 export LANDFALL_JOB_DIR=$work/job LANDFALL_INTERFACE=lo

@@ -2,7 +2,6 @@
 # K3 ("resumes on any number of ranks"). As checkpoints#parts advises, the program has one part for each
 # rank that the job starts with. Four ranks save, and two resume. Parts 2 and 3 must not be deleted
 # without a word. CONTROL=1: the program names four parts in both jobs.
-# Known issue: two ranks restored step .*saved step .*and ended with .*with no
 source "$(dirname "$0")/lib.sh"
 build solver
 parts=; control && parts=4

@@ -2,7 +2,6 @@
 # K6, K4 ("never an older checkpoint"). Two users share a group's folder, with the usual umask of 022.
 # One saves step 3. The other resumes, saves up to step 9 and finishes. The next job must start afresh,
 # unless `finish` has failed or warned. CONTROL=1: one user runs all three jobs.
-# Known issue: the second job saved step .*finished and ended with .*with no
 source "$(dirname "$0")/lib.sh"
 build solver
 cp -rL "$prefix/lib" "$prefix/bin" . && chmod -R a+rX . && chmod 1777 "$TMPDIR" && install -d -m 2775 -g 5000 run || broken "cannot set up"

@@ -10,7 +10,7 @@ for how in --restart '--link 1gbit'; do
   for rank in 0 1 2; do expect job.log "rank $rank: restored"; done; sleep 0.5
   if control; then kill -TERM $job; else kill -TERM $job $(pgrep -P $job); fi
   wait $job
-  has job.log 'saved after SIGTERM' || bug "with $how, nothing was saved: $(first job.log 'failed|landfall')"
+  has job.log 'saved after SIGTERM' || bug "with $how, nothing was saved: $(first job.log 'failed|landfall: ')"
   run next.log -n 3 -- ./solver plain folder="$work"/run to=1
   has next.log 'restored step' || bug "with $how, the next job $(first next.log 'restored|failed')"
 done

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K5; promises#misuse ("where a callback is needed, the call is refused"). A save that has no callback
 # fails, since its folder is read-only. Something must say so. CONTROL=1: it has a callback.
-# Known issue: nothing was saved, but the drain succeeded, nothing was logged, and the
 source "$(dirname "$0")/lib.sh"
 build solver
 mkdir shared && mount -t tmpfs -o ro disk shared || broken "cannot mount"

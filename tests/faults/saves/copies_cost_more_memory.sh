@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K7 ("twice the size of its blocks, and four times during a save"). Each rank saves 256 MiB in parts of 4 MiB (control:
 # of 64 MiB). It may take an eighth more than that, beyond what the same job takes with a folder.
-# Known issue: MiB of blocks cost .*MiB during a save, and not
 source "$(dirname "$0")/lib.sh"
 build saver
 small_disk shared 1200m

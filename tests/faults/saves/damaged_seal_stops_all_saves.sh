@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # checkpoints#the-calls: after `bad_checkpoint` from restore, "Repair it, or start from the beginning". One byte of
 # one file is changed, for each file in turn. The program starts from the beginning, and its saves must then work.
-# Known issue: with a damaged sealed, the job started from the beginning, but save
 source "$(dirname "$0")/lib.sh"
 build saver
 run first.log -n 2 -- ./saver "folder=$work/run" to=1

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K1, K5. At step 2 no member has a block to save, which works in memory. With a folder that save may succeed or be
 # refused, but the saves after it must work.
-# Known issue: saves in a row failed on a healthy disk, and the next job restored
 source "$(dirname "$0")/lib.sh"
 build saver
 control && empty=0 || empty=2

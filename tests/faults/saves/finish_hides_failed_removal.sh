@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K6. An administrator restores step 3 from a backup into the user's folder, and the copy belongs to root (control: to
 # the user). The job resumes, saves up to step 6 and finishes. Unless a call has failed, the next job must start afresh.
-# Known issue: the job saved step .*and finished with no error, but the next one
 source "$(dirname "$0")/lib.sh"
 umask 022
 build saver

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K6. Rank 0 is killed in `finish`, as it begins to clear the folder. If the job then counts as finished, the next job
 # in that folder must start afresh.
-# Known issue: the job exited .*after .*restored finished.*but the next one restored
 source "$(dirname "$0")/lib.sh"
 build saver
 build_disk_fault

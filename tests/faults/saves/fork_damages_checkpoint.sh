@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K1, T14. The program forks while a save is pending. The child leaves the node and queue alone, neither is
 # static, and it ends with `exit` (control: `_exit`). A confirmed save must be restorable.
-# Known issue: step .*was confirmed and has replaced the one before, but restore
 source "$(dirname "$0")/lib.sh"
 build saver
 control && how=_exit || how="exit"

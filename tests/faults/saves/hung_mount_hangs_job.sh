@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # B3 ("no operation hangs"), M18. Rank 1's mount hangs in the save of step 2. With warn_after at 5 s, within 70 s
-# the save must fail, or the job go on without that rank, or a message name the folder.
-# Known issue: after .*s no save had completed, no rank was replaced, and no message
+# the save must fail, or the job go on without that rank, or a message name the rank and the file.
 source "$(dirname "$0")/lib.sh"
 build saver
 build_disk_fault
@@ -12,8 +11,8 @@ expect job.log 'rank 1: waits before 2'
 control || touch armed
 rm hold.2
 control || within 10 test -e armed.fired || broken "the mount did not hang"
-sign='save 2 failed|saved step 3|shared/run'
+sign='save 2 failed|saved step 3|rank 1.*shared/run/checkpoint.*/part-1'
 within 70 has job.log "$sign"; outcome=$?
 kill_job $job
 ((outcome == 0)) && holds "$(first job.log "$sign")"
-bug "after 70 s no save had completed, no rank was replaced, and no message named the folder ($(grep -ci warn job.log) other warnings)"
+bug "after 70 s no save had completed, no rank was replaced, and no message named the file ($(grep -ci warn job.log) other warnings)"

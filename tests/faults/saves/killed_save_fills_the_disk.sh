@@ -2,7 +2,6 @@
 # shellcheck disable=SC2012  # The names are plain.
 # checkpoints#where: "The folder holds two checkpoints during a save". The disk has room for 2.5. Rank 1 is killed
 # once, late in the save of step 2, and restarted. The job must be able to save again.
-# Known issue: after one kill, .*saves in a row failed and step .*is the last: save
 source "$(dirname "$0")/lib.sh"
 build saver
 build_disk_fault

@@ -3,7 +3,6 @@
 # K1, K3. A job is suspended after step 2, taken for dead, and started again. The new run resumes and saves
 # step 3. Then the old run wakes and saves two more steps, and a rank of the new run is killed. The new run must
 # restore what it was told was saved, unless it was refused the folder.
-# Known issue: the new run.*s step .*was confirmed; after the old run woke and one rank
 source "$(dirname "$0")/lib.sh"
 build saver
 touch old.3 new.end

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K3 ("touches only the entries named checkpoint-NUMBER-HEX there"). A job resumes from a backup whose entries are
 # linked into its folder with `ln -s` (control: copied). The backup, which is outside the folder, must stay whole.
-# Known issue: the job deleted .*sealed.*in the backup, and a job on the backup now
 source "$(dirname "$0")/lib.sh"
 build saver
 run first.log -n 2 -- ./saver "folder=$work/run" to=3

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K3, K4. A job saves step 3. At the next start, rank 0's host lacks the mount, and rank 1's has it.
 # restore must give step 3 or an error.
-# Known issue: step .*was confirmed and rank .*sees it, but both ranks restored fresh
 source "$(dirname "$0")/lib.sh"
 build saver
 mkdir shared

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K4. The folder is copied after step 3, and the copy lacks one file. Whichever it is, restore must give step 3 or
 # an error.
-# Known issue: without sealed, a job beside all the parts of step .*restored fresh,
 source "$(dirname "$0")/lib.sh"
 build saver
 run first.log -n 2 -- ./saver "folder=$work/run" to=3

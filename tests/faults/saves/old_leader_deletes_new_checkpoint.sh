@@ -2,7 +2,6 @@
 # shellcheck disable=SC2012  # The names are plain.
 # K1, K3. Rank 0 of a job is paused as it begins to clear up after step 5. The others go on without it and
 # finish. The next job in that folder saves step 2. Then the old rank 0 wakes. Step 2 must still be there.
-# Known issue: step .*was confirmed; after the retired rank woke, the folder has
 source "$(dirname "$0")/lib.sh"
 build saver
 build_disk_fault

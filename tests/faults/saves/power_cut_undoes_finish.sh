@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K6. The folder is on ext4 in an image file. A copy of that image is the disk after a power cut. One copy is taken
 # after a save, and one after `finish` (control: after `finish` and `sync`). They must give that step, and `fresh`.
-# Known issue: finish succeeded, but after a power cut the next job restored step
 source "$(dirname "$0")/lib.sh"
 build saver
 truncate -s 64M disk.image && mkfs.ext4 -q disk.image && mkdir shared after || broken "cannot make a disk"

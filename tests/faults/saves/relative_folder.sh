@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K1, K3. The folder is the relative path `run`, and the program changes its working folder after step 1. The same
 # command must then resume from the last confirmed step.
-# Known issue: step .*was confirmed, but the same command restored step
 source "$(dirname "$0")/lib.sh"
 build saver
 mkdir output

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K3; checkpoints.hpp on restore. Rank 0 is killed during the save of step 2, before its Nth flush, for each N.
 # The job recovers and restores. Then all of it is killed. A new job must not go back behind that restore.
-# Known issue: killed before flush .*the job restored step .*and went on; the next
 source "$(dirname "$0")/lib.sh"
 build saver
 build_disk_fault

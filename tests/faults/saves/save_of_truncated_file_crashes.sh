@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # T7 ("A buffer's file may be truncated at any moment"); checkpoints#the-calls ("a block is unreadable"). A mapped
 # file is truncated while it is being saved. The save must succeed or fail, and the process live.
-# Known issue: the process died in save .*: landfall: rank .*was ended by SIGBUS
 source "$(dirname "$0")/lib.sh"
 build mapped
 control && how=leave || how=truncate

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # B3, F1. A checkpoint of 2,000 small parts goes to a disk whose flush takes 10 ms. Rank 1 is killed as the save begins
 # (control: after the same save on a fast disk). Rank 0 must get its error within 10 s.
-# Known issue: rank .*s save went on for .*s after rank .*was killed
 source "$(dirname "$0")/lib.sh"
 build saver
 build_disk_fault

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K1, K5. Rank 1 has a disk of its own at the folder's path. The state is one part, which rank 0 saves and
 # all restore, as in the tomography example. The save must fail, or else the checkpoint must be restorable.
-# Known issue: step .*was confirmed in a folder that is not shared; on the same hosts,
 source "$(dirname "$0")/lib.sh"
 build saver
 control && own_disk none || own_disk 1

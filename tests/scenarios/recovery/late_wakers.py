@@ -18,7 +18,7 @@ RANKS = 8
 
 
 @scenario("in_memory", limit=300)
-@scenario("in_a_folder", limit=300, options="--checkpoint-dir saved")
+@scenario("in_a_folder", limit=300, options="--checkpoint-dir kept")
 def late_wakers(options: str = "", seed: int = 1) -> str:
     """The rank that commits checkpoints is stopped at a random moment, five times. Each wakes
     once the job has saved without it. It must exit, and do no harm."""
@@ -45,5 +45,5 @@ def late_wakers(options: str = "", seed: int = 1) -> str:
     expect(not any(rank.log("replay: starting again") for rank in ranks), "a checkpoint was lost")
     reports = [json.loads(line.text) for rank in ranks for line in rank.log("{")]
     expect([report["digest"] for report in reports] == [digest], "there is not one right report")
-    expect(not list(Path("saved").glob("*")), "checkpoints were left behind")
+    expect(not list(Path("kept").glob("*")), "checkpoints were left behind")
     return f"the digest is right, after {reports[0]['checkpoints']} checkpoints"

@@ -26,7 +26,7 @@ def ranks_of(job: Launch) -> list[int]:
 
 
 @scenario("in_memory", limit=400)
-@scenario("in_a_folder", limit=400, options="--checkpoint-dir saved")
+@scenario("in_a_folder", limit=400, options="--checkpoint-dir kept")
 def random_kills(options: str = "", seed: int = 1, kills: int = 16) -> str:
     """Ranks are killed at random moments. Most are replaced, and the job goes on without the last
     four. Each shape of graph gives its digest."""

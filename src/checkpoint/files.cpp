@@ -1,0 +1,98 @@
+#include "checkpoint/files.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "os/descriptor.hpp"
+
+namespace landfall::checkpoint {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Between two, the work finds out whether it has been abandoned.
+constexpr std::size_t piece_bytes = 1 << 20;
+
+dev_t device_of(const fs::path& path) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) != 0) fail_to("read", path);
+  return status.st_dev;
+}
+
+}  // namespace
+
+void fail_to(std::string_view verb, const fs::path& path, int number) {
+  fail(ErrorCode::bad_checkpoint, "cannot {} {}: {}", verb, path.string(),
+       std::generic_category().message(number));
+}
+
+void write_file(const fs::path& path, ImageSource image, Errand& errand) {
+  errand.reach(path);
+  const os::Descriptor file(
+      TEMP_FAILURE_RETRY(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666)));
+  if (!file) fail_to("write", path);
+  std::vector<std::byte> buffer(std::min(piece_bytes, image.left()));
+  while (image.left() > 0) {
+    auto piece = std::span(buffer).first(std::min(buffer.size(), image.left()));
+    {
+      const auto blocks_are_lent = errand.reach(path);
+      image.take(piece);
+    }
+    while (!piece.empty()) {
+      const ssize_t written = TEMP_FAILURE_RETRY(::write(file.get(), piece.data(), piece.size()));
+      if (written <= 0) fail_to("write", path, written < 0 ? errno : EIO);
+      piece = piece.subspan(written);
+    }
+  }
+  if (TEMP_FAILURE_RETRY(::fsync(file.get())) != 0) fail_to("write", path);
+}
+
+Pinned read_file(const fs::path& path, Errand& errand) {
+  errand.reach(path);
+  const os::Descriptor file(TEMP_FAILURE_RETRY(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
+  struct stat status {};
+  if (!file || ::fstat(file.get(), &status) != 0) fail_to("read", path);
+  return fill_memory(status.st_size, [&](std::span<std::byte> rest) {
+    for (; !rest.empty(); errand.reach(path)) {
+      const ssize_t got =
+          TEMP_FAILURE_RETRY(::read(file.get(), rest.data(), std::min(piece_bytes, rest.size())));
+      if (got <= 0) fail_to("read", path, got < 0 ? errno : EIO);
+      rest = rest.subspan(got);
+    }
+  });
+}
+
+bool is_there(const fs::path& path) {
+  // Unlike `stat`, opening makes an NFS client ask its server.
+  const os::Descriptor file(TEMP_FAILURE_RETRY(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
+  if (!file && errno != ENOENT && errno != ENOTDIR && errno != ESTALE) fail_to("read", path);
+  return static_cast<bool>(file);
+}
+
+bool move_if_there(const fs::path& from, const fs::path& to) {
+  if (std::rename(from.c_str(), to.c_str()) == 0) return true;
+  if (errno != ENOENT && errno != ESTALE) fail_to("rename", from);
+  return is_there(to);  // NFS may repeat a request that has succeeded.
+}
+
+void flush_folder(const fs::path& path) {
+  const os::Descriptor folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // Some file systems need no flush, and refuse one.
+  if (!folder || (::fsync(folder.get()) != 0 && errno != EINVAL)) fail_to("flush", path);
+}
+
+void flush_parents(const fs::path& path) {
+  std::error_code error;
+  fs::path folder = fs::canonical(path, error);
+  if (error) fail_to("read", path, error.value());
+  for (const dev_t device = device_of(folder); folder.has_relative_path();) {
+    folder = folder.parent_path();
+    if (device_of(folder) != device) return;
+    if (::faccessat(AT_FDCWD, folder.c_str(), R_OK | W_OK, AT_EACCESS) == 0) flush_folder(folder);
+  }
+}
+
+}  // namespace landfall::checkpoint

@@ -1,0 +1,90 @@
+#include "checkpoint/parts.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "checkpoint/failure.hpp"
+#include "checkpoint/folder.hpp"
+
+namespace landfall::checkpoint {
+
+std::span<const SavedBlock> Share::blocks_of(PartId part) const {
+  return {std::ranges::lower_bound(blocks, part, {}, &SavedBlock::part),
+          std::ranges::upper_bound(blocks, part, {}, &SavedBlock::part)};
+}
+
+void Parts::note_asked(std::span<const PartId> parts) {
+  if (!parts.empty() && parts.back() < max_parts)
+    asked_count_ = std::max<std::uint64_t>(asked_count_, parts.back() + 1);
+}
+
+void Parts::note_restored(Group& group, const Label& last, std::span<const PartId> parts) {
+  note_asked(parts);
+  // One more, so that the members meet even if nothing has been saved.
+  std::vector<std::uint32_t> is_wanted(last.parts + 1);
+  for (const PartId part : parts) is_wanted[std::min<std::uint64_t>(part, last.parts)] = 1;
+  is_wanted = group.reduce(std::move(is_wanted), Reduce::max);
+  std::erase_if(unrestored_, [&](PartId part) { return is_wanted[part] != 0; });
+}
+
+void Parts::note_found(const Label& last) {
+  if (std::exchange(has_checkpoint_, true)) {
+    std::erase_if(unrestored_, [&](PartId part) { return part >= last.parts; });
+    return;
+  }
+  unrestored_.resize(last.parts);
+  std::iota(unrestored_.begin(), unrestored_.end(), 0);
+}
+
+void Parts::note_saved() {
+  has_checkpoint_ = true;
+  unrestored_ = {};
+}
+
+Plan Parts::plan(Group& group, const Label& last, std::uint64_t step,
+                 std::vector<SavedBlock> blocks) const {
+  std::ranges::stable_sort(blocks, {}, &SavedBlock::part);
+  const std::uint64_t own_count = blocks.empty() ? 0 : std::uint64_t{blocks.back().part} + 1;
+  const auto merge = [](Label lower, const Label& higher) {
+    lower.parts = std::max(lower.parts, higher.parts);
+    return lower;
+  };
+  const Label own{last.sequence + 1, new_nonce(), step,
+                  std::max({own_count, asked_count_, last.parts})};
+  const Label label = group.reduce(std::vector{own}, merge).front();
+  if (label.parts > max_parts) {
+    fail(ErrorCode::invalid_argument,
+         "a checkpoint has at most {} parts, and one has the number {}", max_parts,
+         label.parts - 1);
+  }
+
+  // The last two count the members that have another step, and the null buffers.
+  std::vector<std::uint32_t> saves(label.parts + 2);
+  for (const SavedBlock& block : blocks) saves[block.part] = 1;
+  saves[label.parts] = step != label.step ? 1 : 0;
+  saves.back() = std::ranges::any_of(blocks, [](const SavedBlock& block) {
+    return block.bytes.bytes().data() == nullptr && !block.bytes.bytes().empty();
+  });
+  const std::vector<std::uint32_t> counts = group.reduce(saves, Reduce::sum);
+  if (counts.back() != 0) fail(ErrorCode::invalid_argument, "a block to save is a null pointer");
+  if (counts[label.parts] != 0) {
+    fail(ErrorCode::invalid_argument, "rank {} saves step {}, and other members another",
+         group.rank_at(0), label.step);
+  }
+
+  Plan plan{label, {std::move(blocks)}};
+  for (PartId part = 0; part < label.parts; ++part) {
+    if (counts[part] > 1) {
+      fail(ErrorCode::invalid_argument, "{} members save part {}, and only one may", counts[part],
+           part);
+    }
+    // An empty part has an image too, so that a missing one is always a loss.
+    const bool is_empty = counts[part] == 0;
+    if (is_empty ? part % group.view().members().size() == group.seat() : saves[part] != 0)
+      plan.share.parts.push_back(part);
+    if (is_empty && std::ranges::binary_search(unrestored_, part)) plan.dropped.push_back(part);
+  }
+  return plan;
+}
+
+}  // namespace landfall::checkpoint

@@ -1,0 +1,324 @@
+#include "checkpoint/shared_folder.hpp"
+
+#include <array>
+#include <cerrno>
+#include <climits>
+
+#include "checkpoint/files.hpp"
+#include "node/inner_posts.hpp"
+
+namespace landfall::checkpoint {
+namespace {
+
+/// The lowest and the highest of the checkpoints that the members take for the newest.
+struct Sightings {
+  struct Sighting {
+    Entry newest{};
+    std::uint64_t rank = 0;
+
+    [[nodiscard]] std::string text() const {
+      return fmt::format("rank {} sees {}", rank,
+                         newest.number > 0 ? newest.name() : "no checkpoint");
+    }
+    auto operator<=>(const Sighting&) const = default;
+  };
+
+  Sighting lowest{};
+  Sighting highest{};
+
+  bool operator==(const Sightings&) const = default;
+};
+
+/// The program may change its working folder later.
+std::filesystem::path absolute_path(const std::string& folder) {
+  std::error_code error;
+  std::filesystem::path path = std::filesystem::absolute(folder, error);
+  if (error) fail_to("find", folder, error.value());
+  return path;
+}
+
+}  // namespace
+
+SharedFolder::SharedFolder(const Channel& node, Waiter waiter, const CheckpointOptions& options,
+                           std::uint64_t run)
+    : node_(node),
+      disk_(node, std::move(waiter)),
+      path_(absolute_path(options.folder)),
+      subject_{options.subject, options.subject.empty()},
+      run_(run) {}
+
+template <typename Work>
+auto SharedFolder::on_disk(Work work) {
+  using Result = std::invoke_result_t<Work, const Folder&, Errand&>;
+  if constexpr (std::is_void_v<Result>) {
+    disk_.run(path_, [folder = Folder(path_, subject_), work = std::move(work)](Errand& errand) {
+      work(folder, errand);
+    });
+  } else {
+    const auto result = std::make_shared<Result>();
+    on_disk([result, work = std::move(work)](const Folder& folder, Errand& errand) {
+      *result = work(folder, errand);
+    });
+    return Result(std::move(*result));
+  }
+}
+
+/// Ranks may run different programs, so the name that was once agreed outlives the first leader.
+void SharedFolder::agree_on_subject(Group& group) {
+  if (!subject_.is_default) return;
+  struct Name {
+    bool is_agreed = false;
+    std::array<char, NAME_MAX + 1> text{};
+  };
+  Name own{.is_agreed = !subject_.text.empty()};
+  std::string_view(own.is_agreed ? subject_.text.c_str() : program_invocation_short_name)
+      .copy(own.text.data(), NAME_MAX);
+  const auto first_agreed = [](const Name& lower, const Name& higher) {
+    return higher.is_agreed && !lower.is_agreed ? higher : lower;
+  };
+  subject_.text = group.reduce(std::vector{own}, first_agreed).front().text.data();
+}
+
+void SharedFolder::note_saved(const Label& label) {
+  has_saved_ = true;
+  known_ = std::max(known_, Entry::of(label));
+}
+
+Survey SharedFolder::survey() {
+  return on_disk([](const Folder& folder, Errand& errand) { return folder.survey(errand); });
+}
+
+Survey SharedFolder::survey_on_all(Group& group) {
+  // Members that look while another run saves may differ, but not three times in the same way.
+  constexpr std::size_t most_tries = 100;
+  std::vector<Sightings> tries;
+  for (;;) {
+    Survey own;
+    group.together([&] { own = survey(); });
+    const Sightings::Sighting sighting{own.newest, node_.rank()};
+    const auto widen = [](const Sightings& one, const Sightings& other) {
+      return Sightings{std::min(one.lowest, other.lowest), std::max(one.highest, other.highest)};
+    };
+    const Sightings all = group.reduce(std::vector{Sightings{sighting, sighting}}, widen).front();
+    if (all.lowest.newest == all.highest.newest) return own;
+    tries.push_back(all);
+    if (std::ranges::count(tries, all) == 3 || tries.size() == most_tries) {
+      fail(ErrorCode::bad_checkpoint, "all hosts must share {}, but {} there, and {}",
+           path_.string(), all.highest.text(), all.lowest.text());
+    }
+  }
+}
+
+/// A seal's writer is its run plus its view's number. A later view has left this process behind.
+bool SharedFolder::is_own(const Survey& survey, const Group& group) const {
+  return survey.writer != 0 && survey.writer - run_ <= group.view().number();
+}
+
+void SharedFolder::fail_as_overtaken(const Survey& survey) const {
+  if (survey.fault == Survey::Fault::other_subject)
+    throw Exception(ErrorCode::bad_checkpoint, survey.explanation);
+  fail(ErrorCode::bad_checkpoint,
+       "another run has taken over {} and saved {} there: only one run can save in a folder",
+       path_.string(), survey.newest.name());
+}
+
+void SharedFolder::fail_as_gone(const Entry& entry) const {
+  fail(ErrorCode::bad_checkpoint,
+       "{} is gone: another run has finished in that folder, or it was removed",
+       (path_ / entry.name()).string());
+}
+
+Survey SharedFolder::locate(Group& group) {
+  agree_on_subject(group);
+  Survey found = survey_on_all(group);
+  group.together([&] {
+    const bool is_successors = has_saved_ && found.label.sequence > 0 && !is_own(found, group);
+    if (is_successors || found.fault == Survey::Fault::other_subject) fail_as_overtaken(found);
+    // Its writer may have died before it flushed the name. A backup may refuse a flush.
+    if (found.newest.number > 0 && group.leads())
+      on_disk([](const Folder& folder, Errand&) { error_of([&] { folder.flush(); }); });
+  });
+  const Error damage = group.agree_on([&] {
+    if (found.fault == Survey::Fault::damage)
+      throw Exception(ErrorCode::bad_checkpoint, found.explanation);
+    if (found.newest.number < known_.number) fail_as_gone(known_);
+  });
+  base_ = found.newest;
+  if (damage) return {found.newest, Survey::Fault::damage, damage.message};
+  known_ = base_;
+  // A mount that all hosts lack looks the same.
+  if (base_.number == 0 && !std::exchange(has_told_of_fresh_start_, true) && group.leads()) {
+    detail::log_warning(node_, fmt::format("{} holds no checkpoint, so the work starts from its "
+                                           "beginning",
+                                           path_.string()));
+  }
+  return found;
+}
+
+std::vector<RestoredBlock> SharedFolder::read(const Label& label,
+                                              const std::vector<PartId>& parts) {
+  return on_disk([label, parts](const Folder& folder, Errand& errand) {
+    std::vector<RestoredBlock> blocks;
+    for (const PartId part : parts)
+      std::ranges::move(folder.read(label, part, errand), std::back_inserter(blocks));
+    return blocks;
+  });
+}
+
+std::vector<PartId> SharedFolder::with_blocks(const Label& label,
+                                              const std::vector<PartId>& parts) {
+  return on_disk([label, parts](const Folder& folder, Errand&) {
+    std::vector<PartId> found = parts;
+    std::erase_if(found, [&](PartId part) { return !folder.has_blocks(label, part); });
+    return found;
+  });
+}
+
+Survey SharedFolder::survey_as_owner(const Group& group, bool may_be_empty) {
+  Survey found = survey();
+  if (found.newest == base_ || is_own(found, group)) return found;
+  if (found.newest.number > 0) fail_as_overtaken(found);
+  if (!may_be_empty) fail_as_gone(base_);
+  return found;
+}
+
+std::uint64_t SharedFolder::claim(Group& group, const Label& label, bool is_last_sound) {
+  Survey found;
+  group.by_leader([&] {
+    survey_as_owner(group);  // A run that has lost the folder changes nothing.
+    on_disk([label](const Folder& folder, Errand&) { folder.make_draft(label); });
+    draft_ = Entry::draft_of(label);
+    if (!has_flushed_parents_) disk_.run(path_, [path = path_](Errand&) { flush_parents(path); });
+    has_flushed_parents_ = true;
+    // Each saver makes its draft before it looks, so of any two, one sees the other's.
+    found = survey_as_owner(group);
+    std::erase(found.drafts, draft_);
+  });
+  // This also proves that the view outlasted the listing, which so has no later view's draft.
+  group.together([&] {
+    const bool sees_draft = on_disk([label](const Folder& folder, Errand&) {
+      folder.make();  // An NFS client may still remember that the folder was missing.
+      return folder.has(Entry::draft_of(label));
+    });
+    if (sees_draft) return;
+    fail(ErrorCode::bad_checkpoint,
+         "all hosts must share {}, but this one does not see what rank {} has put there",
+         path_.string(), group.rank_at(0));
+  });
+  group.by_leader([&] {
+    if (!found.drafts.empty()) {
+      remove(found.drafts, Flush::no);
+      found = survey_as_owner(group);  // One of them may have been published first.
+    }
+    // They would take this save's room. But one may be all that is left, if the newest is damaged.
+    if (found.outdated.empty() || !is_last_sound) return;
+    on_disk([](const Folder& folder, Errand&) { folder.flush(); });
+    try_to_remove(std::exchange(found.outdated, {}));
+  });
+  previous_ = std::move(found.outdated);
+  if (found.newest.number > 0) previous_.push_back(found.newest);
+  const std::uint64_t highest = std::max(found.newest.number, known_.number);
+  return group.reduce(std::vector{highest}, Reduce::max).front();
+}
+
+Label SharedFolder::write(Group& group, Label label, Share share, bool is_last_sound) {
+  try {
+    label.sequence = claim(group, label, is_last_sound) + 1;
+    group.together([&] {
+      if (share.parts.empty() && !group.leads()) return;
+      on_disk([label, share = std::move(share), seals = group.leads(),
+               writer = run_ + group.view().number()](const Folder& folder, Errand& errand) {
+        for (const PartId part : share.parts)
+          folder.write(label, part, share.blocks_of(part), errand);
+        if (seals) folder.write_seal(label, writer, errand);
+        folder.flush_draft(label);
+      });
+    });
+    group.by_leader(
+        [&] { on_disk([label](const Folder& folder, Errand&) { folder.publish(label); }); });
+  } catch (const Exception& error) {
+    if (is_agreed(error.code())) give_up(group, label);
+    throw;
+  }
+  base_ = Entry::of(label);
+  note_saved(label);
+  return label;
+}
+
+/// If the draft was taken away, that is the cause of whatever has failed.
+void SharedFolder::give_up(Group& group, const Label& label) {
+  group.by_leader([&] {
+    if (draft_ != Entry::draft_of(label)) return;
+    const bool was_taken = on_disk([label](const Folder& folder, Errand&) {
+      return !folder.has(Entry::draft_of(label)) && !folder.has(Entry::of(label));
+    });
+    if (!was_taken) return try_to_remove({draft_});
+    fail(ErrorCode::bad_checkpoint,
+         "another run has taken over {} during this save: only one run can save in a folder",
+         path_.string());
+  });
+}
+
+void SharedFolder::remove_previous(Group& group) {
+  group.by_leader([&] { try_to_remove(previous_); });
+}
+
+void SharedFolder::require_no_successor(Group& group) {
+  group.by_leader([&] { survey_as_owner(group, true); });
+}
+
+void SharedFolder::remove_all(Group& group, const Entry& base) {
+  base_ = base;
+  agree_on_subject(group);
+  Survey found;
+  group.by_leader([&] { found = survey_as_owner(group, true); });
+  group.together([] {});  // As in `claim`.
+  group.by_leader([&] {
+    remove(found.drafts, Flush::yes);
+    found = survey_as_owner(group, true);
+    // The newest goes last, so that no crash leaves an older one to resume from.
+    remove(found.outdated, Flush::yes);
+    if (found.newest.number > 0) remove({found.newest}, Flush::yes);
+  });
+  // The leader may have lost its mount.
+  group.together([&] {
+    found = survey();
+    if (found.newest.number == 0 || found.fault == Survey::Fault::other_subject) return;
+    if (found.newest != base_ && !is_own(found, group)) fail_as_overtaken(found);
+    fail(ErrorCode::bad_checkpoint, "all hosts must share {}, but this one still sees {} there",
+         path_.string(), found.newest.name());
+  });
+}
+
+void SharedFolder::remove(const std::vector<Entry>& entries, Flush flush) {
+  if (entries.empty()) return;
+  warn_of_leftover(on_disk([entries, flush](const Folder& folder, Errand&) {
+    std::vector<Entry> withdrawn;
+    Error kept;
+    for (const Entry& entry : entries) {
+      if (Error error = error_of([&] { withdrawn.push_back(folder.withdraw(entry)); }))
+        kept = std::move(error);
+    }
+    if (flush == Flush::yes && !withdrawn.empty()) folder.flush();
+    Error left;
+    for (const Entry& entry : withdrawn) {
+      if (Error error = error_of([&] { folder.erase(entry); })) left = std::move(error);
+    }
+    throw_if(kept);
+    return left;
+  }));
+}
+
+void SharedFolder::try_to_remove(const std::vector<Entry>& entries) try {
+  remove(entries, Flush::no);
+} catch (const Exception& error) {
+  if (!is_agreed(error.code())) throw;
+  warn_of_leftover({error.code(), error.what()});
+}
+
+void SharedFolder::warn_of_leftover(const Error& error) {
+  if (error && !std::exchange(has_warned_of_leftover_, true))
+    detail::log_warning(node_, "an outdated checkpoint still takes up room: " + error.message);
+}
+
+}  // namespace landfall::checkpoint

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "checkpoint/disk.hpp"
+#include "checkpoint/folder.hpp"
+#include "checkpoint/group.hpp"
+#include "checkpoint/parts.hpp"
+
+namespace landfall::checkpoint {
+
+/// What the members of one run do to their folder together. All call these in the same order, and
+/// all get the same `bad_checkpoint`. docs/design/checkpoints.md gives the reasons for each step.
+class SharedFolder {
+ public:
+  /// `run` is random, and the same in all processes of this run.
+  SharedFolder(const Channel& node, Waiter waiter, const CheckpointOptions& options,
+               std::uint64_t run);
+
+  /// Finds the checkpoint that counts, and changes nothing. It throws if this run must not save
+  /// here. After mere damage it may, so that is in the result.
+  Survey locate(Group& group);
+
+  // One member may call these four by itself.
+  /// The checkpoint that this run last found or wrote, whole or not.
+  [[nodiscard]] const Entry& base() const { return base_; }
+  /// This run has saved that checkpoint, so it takes no older one, and no other run's.
+  void note_saved(const Label& label);
+  std::vector<RestoredBlock> read(const Label& label, const std::vector<PartId>& parts);
+  std::vector<PartId> with_blocks(const Label& label, const std::vector<PartId>& parts);
+
+  /// Makes the checkpoint the folder's newest. The result has its final sequence number.
+  Label write(Group& group, Label label, Share share, bool is_last_sound);
+  /// Removes the checkpoint whose place the last `write` has taken.
+  void remove_previous(Group& group);
+
+  /// Throws if another run has taken the folder over.
+  void require_no_successor(Group& group);
+  /// Succeeds only if nothing is left to resume from. `base` is as it was when the work ended.
+  void remove_all(Group& group, const Entry& base);
+
+ private:
+  enum class Flush : bool { no, yes };
+
+  /// Runs `work(folder, errand)` on the disk's thread, and returns its result.
+  template <typename Work>
+  auto on_disk(Work work);
+
+  void agree_on_subject(Group& group);
+  Survey survey();
+  Survey survey_on_all(Group& group);
+  [[nodiscard]] bool is_own(const Survey& survey, const Group& group) const;
+  /// Throws unless the newest checkpoint is this run's, or there is none and that `may_be_empty`.
+  Survey survey_as_owner(const Group& group, bool may_be_empty = false);
+  [[noreturn]] void fail_as_overtaken(const Survey& survey) const;
+  [[noreturn]] void fail_as_gone(const Entry& entry) const;
+
+  /// Shuts out all other saves that are under way, and returns the highest number in use.
+  std::uint64_t claim(Group& group, const Label& label, bool is_last_sound);
+  void give_up(Group& group, const Label& label);
+  /// Throws if one of them keeps its name.
+  void remove(const std::vector<Entry>& entries, Flush flush);
+  void try_to_remove(const std::vector<Entry>& entries);
+  void warn_of_leftover(const Error& error);
+
+  Channel node_;
+  Disk disk_;
+  std::filesystem::path path_;
+  Subject subject_;
+  std::uint64_t run_;
+  Entry base_{};
+  Entry
+      known_{};  ///< The newest checkpoint that this run is known to have found whole, or written.
+  Entry draft_{};                ///< The last that this process has made.
+  std::vector<Entry> previous_;  ///< What the leader left standing before it wrote.
+  bool has_saved_ = false;
+  bool has_flushed_parents_ = false;
+  bool has_told_of_fresh_start_ = false;
+  bool has_warned_of_leftover_ = false;
+};
+
+}  // namespace landfall::checkpoint

@@ -1,0 +1,271 @@
+// What users, other runs and earlier releases can do to a job's folder.
+#include <fstream>
+#include <future>
+
+#include "tests/checkpoint/file_hook.hpp"
+#include "tests/checkpoint/job.hpp"
+
+namespace landfall::test::saving {
+namespace {
+
+auto all_refuse(const std::string& words) {
+  return all_fail_with(ErrorCode::bad_checkpoint, words);
+}
+
+std::set<fs::path> files_below(const fs::path& folder) {
+  return {fs::recursive_directory_iterator(folder), {}};
+}
+
+/// For a `FileHook` that refuses these kinds of operation, which it also does for root.
+auto refusing(std::set<std::string> verbs) {
+  return [verbs = std::move(verbs)](const std::string& operation) {
+    return verbs.contains(operation.substr(0, operation.find(' '))) ? EACCES : 0;
+  };
+}
+
+TEST_F(InAFolder, ASaveByTheLeaderAloneFailsIfTheFolderIsNotShared) {
+  Job job(2, [&](Rank rank) { return CheckpointOptions{folder_.path() / std::to_string(rank)}; });
+  EXPECT_THAT(job.restore(), all_succeed());
+  EXPECT_THAT(job.errors_of([&](Rank rank, auto done) {
+    job.members.at(rank).save(1, std::vector<SavedBlock>(rank == 0 ? 1 : 0), done);
+  }),
+              all_refuse("rank 1: all hosts must share"));
+}
+
+TEST_F(InAFolder, AllMembersMustSeeTheSameCheckpoint) {
+  Job(2, options_).start_and_save(10);
+  fs::copy(options_.folder, folder_.path() / "stale", fs::copy_options::recursive);
+  Job later(2, options_);
+  later.expect_to_resume_from(10);
+  EXPECT_THAT(later.save(20), all_succeed());
+  for (const char* own : {"absent", "stale"}) {
+    for (const Rank odd : {0, 4}) {
+      Job job(5, [&](Rank rank) {
+        return rank == odd ? CheckpointOptions{folder_.path() / own, options_.subject} : options_;
+      });
+      EXPECT_THAT(job.restore(), all_refuse(", and rank " + std::to_string(odd) + " sees"));
+    }
+  }
+}
+
+TEST_F(InAFolder, OnlyTheFirstOfTwoRunsToSaveGoesOn) {
+  for (const std::uint64_t step : {0, 20}) {
+    Job first(2, options_);
+    Job second(2, options_);
+    first.expect_to_resume_from(step);
+    second.expect_to_resume_from(step);
+    EXPECT_THAT(second.save(step + 10), all_succeed());
+    for (const std::uint64_t next : {11, 12})
+      EXPECT_THAT(first.save(step + next), all_refuse("another run has taken over"));
+    EXPECT_THAT(first.finish(), all_refuse("another run has taken over"));
+    second.expect_to_resume_from(step + 10);
+    EXPECT_THAT(second.save(step + 20), all_succeed());
+  }
+}
+
+TEST_F(InAFolder, ARunThatHasSavedNeverTakesAnotherRunsCheckpoint) {
+  Job first(2, options_);
+  first.start_and_save(10);
+  Job second(2, options_);
+  second.expect_to_resume_from(10);
+  EXPECT_THAT(second.save(20), all_succeed());
+  first.replace(1);
+  first.next_view();
+  EXPECT_THAT(first.restore(), all_refuse("another run has taken over"));
+}
+
+TEST_F(InAFolder, ARunSavesNothingOnceAnotherHasFinishedItsWork) {
+  Job first(2, options_);
+  first.start_and_save(10);
+  Job second(2, options_);
+  second.expect_to_resume_from(10);
+  EXPECT_THAT(second.finish(), all_succeed());
+  EXPECT_THAT(first.save(20), all_refuse("another run has finished"));
+  EXPECT_EQ(attempts(), 0);
+  for (int twice = 0; twice < 2; ++twice) EXPECT_THAT(first.restore(), all_refuse("is gone"));
+}
+
+TEST_F(InAFolder, ARunWithAnotherSubjectChangesNothingAlthoughItCameFirst) {
+  Job other(2, CheckpointOptions{options_.folder, "another"});
+  EXPECT_THAT(other.restore(), all_succeed());
+  Job(2, options_).start_and_save(10);
+  const auto before = files_below(options_.folder);
+  EXPECT_THAT(other.save(20), all_refuse("use another folder"));
+  EXPECT_THAT(other.finish(), all_refuse("use another folder"));
+  EXPECT_EQ(files_below(options_.folder), before);
+}
+
+TEST_F(InAFolder, ARunThatOnlyRestoresWritesNothing) {
+  Job(2, options_).start_and_save(10);
+  const FileHook hook(folder_.path(), [](const std::string& operation) {
+    EXPECT_THAT(operation, testing::ContainsRegex("^(list|open|read|flush) "));
+    return 0;
+  });
+  Job(3, options_).expect_to_resume_from(10);
+}
+
+TEST_F(InAFolder, ARunThatOnlyRestoresFollowsOneThatSavesMeanwhile) {
+  Job saver(2, options_);
+  saver.start_and_save(10);
+  std::atomic<bool> has_saved = false;
+  const FileHook hook(file("part-1"), [&](const std::string&) {
+    if (!has_saved.exchange(true)) {
+      EXPECT_THAT(saver.save(20), all_succeed());
+    }
+    return 0;
+  });
+  Job(3, options_).expect_to_resume_from(20);
+  EXPECT_THAT(saver.save(30), all_succeed());
+}
+
+TEST_F(InAFolder, AMissingOrDamagedSealIsNamedAndTheJobMayStartAgain) {
+  Job(2, options_).start_and_save(10);
+  for (const bool is_missing : {true, false}) {
+    is_missing ? static_cast<void>(fs::remove(file("sealed")))
+               : fs::resize_file(file("sealed"), 70);
+    Job job(2, options_);
+    EXPECT_THAT(job.restore(), all_refuse("/sealed is "));
+    EXPECT_THAT(job.save(5), all_succeed());
+    Job(2, options_).expect_to_resume_from(5);
+    ASSERT_EQ(attempts(), 1);
+  }
+}
+
+TEST_F(InAFolder, AMissingSealNeverGivesTheCheckpointBefore) {
+  Job job(2, options_);
+  job.start_and_save(10);
+  fs::copy(options_.folder, folder_.path() / "older", fs::copy_options::recursive);
+  EXPECT_THAT(job.save(20), all_succeed());
+  fs::remove(file("sealed"));
+  fs::copy(folder_.path() / "older", options_.folder, fs::copy_options::recursive);
+  EXPECT_THAT(Job(2, options_).restore(), all_refuse("sealed is missing"));
+}
+
+TEST_F(InAFolder, ARelativePathStaysWhereItWas) {
+  const fs::path before = fs::current_path();
+  fs::current_path(folder_.path());
+  Job job(2, CheckpointOptions{"new/folder", options_.subject});
+  const TemporaryFolder elsewhere;
+  fs::current_path(elsewhere.path());
+  job.start_and_save(10);
+  fs::current_path(before);
+  Job(2, options_).expect_to_resume_from(10);
+}
+
+TEST_F(InAFolder, NothingIsRemovedThroughALink) {
+  const fs::path backup = folder_.path() / "backup";
+  Job(2, CheckpointOptions{backup, options_.subject}).start_and_save(10);
+  const auto before = files_below(backup);
+  fs::create_directories(options_.folder);
+  fs::create_directory_symlink(*before.begin(), options_.folder / before.begin()->filename());
+  Job job(2, options_);
+  job.expect_to_resume_from(10);
+  EXPECT_THAT(job.save(20), all_succeed());
+  EXPECT_EQ(attempts(), 1);
+  EXPECT_EQ(files_below(backup), before);
+}
+
+TEST_F(InAFolder, ACheckpointWhoseFilesCannotBeDeletedIsNotResumedAfterFinish) {
+  Job job(2, options_);
+  job.start_and_save(10);
+  const FileHook hook(options_.folder, refusing({"remove"}));
+  EXPECT_THAT(job.save(20), all_succeed());
+  EXPECT_THAT(job.finish(), all_succeed());
+  EXPECT_EQ(attempts(), 2);
+  Job(2, options_).start_and_save(5);
+}
+
+TEST_F(InAFolder, FinishFailsWhileACheckpointIsLeftAndThatIsTheNewest) {
+  Job job(2, options_);
+  job.start_and_save(10);
+  {
+    const FileHook hook(file("").parent_path(), refusing({"remove", "rename"}));
+    EXPECT_THAT(job.save(20), all_succeed());
+    EXPECT_THAT(job.finish(), all_refuse("Permission denied"));
+    Job(2, options_).expect_to_resume_from(20);
+  }
+  job.replace(0);
+  job.expect_to_resume_from(0);
+  EXPECT_EQ(job.state, Restored::State::finished);
+  EXPECT_EQ(attempts(), 0);
+}
+
+TEST_F(InAFolder, FinishFlushesTheRemovalBeforeItDeletesAFile) {
+  Job job(1, options_);
+  job.start_and_save(10);
+  std::string verbs;
+  const FileHook hook(options_.folder, [&](const std::string& operation) {
+    verbs += operation.substr(0, operation.find(' ') + 1);
+    return 0;
+  });
+  EXPECT_THAT(job.finish(), all_succeed());
+  EXPECT_THAT(verbs.substr(0, verbs.find("remove")), HasSubstr("rename open flush"));
+}
+
+TEST_F(InAFolder, WhatAnEndedSaveHasLeftGoesBeforeTheNextOneWrites) {
+  Job job(2, options_);
+  job.start_and_save(10);
+  {
+    const FileHook hook(options_.folder, [view = job.views[0]](const std::string& operation) {
+      if (operation.starts_with("flush") && operation.ends_with("part-0"))
+        view.channel().revoke("a fault");
+      return 0;
+    });
+    EXPECT_THAT(job.save(20), all_fail_with(ErrorCode::revoked, "a fault"));
+  }
+  job.next_view();
+  EXPECT_THAT(job.restore(), all_succeed());
+  ASSERT_EQ(attempts(), 2);
+  std::atomic<std::size_t> while_writing = 0;
+  const FileHook hook(options_.folder, [&](const std::string& operation) {
+    if (operation.starts_with("rename") && operation.find("checkpoint-0-") != std::string::npos)
+      while_writing = attempts();
+    return 0;
+  });
+  EXPECT_THAT(job.save(30), all_succeed());
+  EXPECT_EQ(while_writing, 2);
+}
+
+/// Release 0.4 wrote these, with two parts of one block of 100 bytes.
+struct Released {
+  const char* name;
+  const char* subject;
+  std::uint64_t step;
+};
+
+TEST_F(InAFolder, WhatTheLastReleaseWroteOpensWhole) {
+  for (const Released& old : {Released{"no-subject", "", 3},
+                              {"killed-in-first-save", "survey 7", 0},
+                              {"killed-in-save", "survey 7", 2},
+                              {"killed-after-seal", "survey 7", 3}}) {
+    SCOPED_TRACE(old.name);
+    options_ = {folder_.path() / old.name, old.subject};
+    fs::copy(fs::path(RELEASED_FILES "/release-0.4") / old.name, options_.folder,
+             fs::copy_options::recursive);
+    Job job(2, options_);
+    for (const auto& [rank, restored] : job.on_all<Restored>([&](Rank own, auto then) {
+           job.members.at(own).restore(job.views[own], {own}, then);
+         })) {
+      ASSERT_TRUE(restored.ok()) << restored.error.message;
+      EXPECT_EQ(restored.step, old.step);
+      ASSERT_EQ(restored.blocks.size(), old.step > 0 ? 1 : 0);
+      std::string text = std::to_string(old.step) + '/' + std::to_string(rank) + "/0";
+      text.resize(100, static_cast<char>('a' + old.step + rank));
+      for (const RestoredBlock& block : restored.blocks)
+        EXPECT_TRUE(std::ranges::equal(block.bytes.as<char>(), text));
+    }
+    EXPECT_THAT(job.save(10), all_succeed());
+    EXPECT_EQ(attempts(), 1);
+    Job(3, options_).expect_to_resume_from(10);
+  }
+}
+
+TEST_F(InAFolder, ASealThatIsMissingFromTheLastReleasesFolderIsNamed) {
+  options_ = {folder_.path() / "copy"};
+  fs::copy(RELEASED_FILES "/release-0.4/no-subject", options_.folder, fs::copy_options::recursive);
+  fs::remove(file("sealed"));
+  EXPECT_THAT(Job(2, options_).restore(), all_refuse("sealed is missing"));
+}
+
+}  // namespace
+}  // namespace landfall::test::saving
