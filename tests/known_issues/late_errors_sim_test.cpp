@@ -88,11 +88,18 @@ TEST(LateError, NotWhenASwallowedDialCannotBeAskedAbout) {
   EXPECT_TRUE(send.done) << "it is pending after 10 s";
 }
 
-/// All three ranks are replaced while their old processes run, and no new one calls old rank 1.
-TEST(LateError, NotInAnOldProcessWhosePeersWereAllReplacedToo) {
-  const KnownIssue issue("no_hang: 1.0: ");
-  for (const Violation& violation : run_schedule(42'022'753, nullptr, Scale::flows).violations)
-    ADD_FAILURE() << violation.rule << ": " << violation.text;
+/// Two ranks are replaced while they are stopped, and the only other one dies. Nobody calls them.
+TEST(LateError, NotInAnOldProcessThatNoRankCalls) {
+  const KnownIssue issue("no_hang: [01].0: |pending after 10 s");
+  Script script({.size = 3});
+  const Record& awaited = script.await(1, 0);
+  script.run_for(1s);
+  for (const Rank rank : {0, 1}) script.pause(rank, 4s);
+  for (const Rank rank : {0, 1}) script.restart(rank);
+  script.run_for(2s);
+  script.kill(2);
+  script.run_for(12s);
+  EXPECT_TRUE(awaited.done) << "it is pending after 10 s";
 }
 
 /// Which seeds are late changes with the protocol. Under 1 in 1,000 is, and more is a new bug.
