@@ -39,6 +39,10 @@ class Arbiter {
     answered_at_[process.life] = now;
   }
 
+  /// Whether a replacement should wait for the next commit, which its host would keep off again.
+  [[nodiscard]] bool shuns(const wire::Member& process) const {
+    return suspicion_.shuns(job_, process);
+  }
   /// Whether ranks wait for others that the keeper does not hear, and that are too many to retire.
   [[nodiscard]] bool is_stuck() const { return is_stuck_; }
   /// Whether the newest view has ended somewhere, so that it must end everywhere.

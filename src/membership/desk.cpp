@@ -68,6 +68,8 @@ wire::Letter Desk::answer(const wire::Greeting& greeting, Clock::time_point now)
     answer.greeting.verdict = wire::Verdict::wrong_peer;
   } else if (request == Request::report || request == Request::restore) {
     answer_rank(greeting, answer, now);
+  } else if (request == Request::stay) {
+    answer.greeting.is_retry = settings_.is_launchers ? 0 : 1;  // Whether it may have a successor.
   } else if (request == Request::read || request == Request::wait) {
     if (request == Request::wait) has_spares_until_ = now + time_for_a_spare;
     for (const Entry& entry : log_.storage().read(greeting.session)) answer.report += encode(entry);
@@ -114,7 +116,8 @@ wire::Letter Desk::notice(const wire::Run& run) const {
   if (!seat->second.mandate.is_sure()) return notice;
   const Job& job = seat->second.arbiter.job();
   notice.greeting.verdict = wire::Verdict::accepted;
-  notice.greeting.session = seat->second.mandate.binding_length();
+  // The ranks that remain have all else that is settled.
+  notice.greeting.session = job.length_at_last_change();
   notice.greeting.target_life = job.transcript().digest(notice.greeting.session);
   notice.greeting.job_size = static_cast<Rank>(job.holders().size());
   return notice;
@@ -172,6 +175,7 @@ void Desk::take_offer(std::uint64_t index, const Entry& entry, Clock::time_point
   const auto is_admitted = [&](const wire::Run& run) {
     Seat* const seat = seat_for(run);
     if (seat == nullptr) return settings_.is_launchers;
+    if (entry.kind == Entry::Kind::replace && seat->arbiter.shuns(entry.members[0])) return false;
     const bool has_waited =
         now - serves_since_.value_or(now) >
         idle_report_period(seat->arbiter.job().size()) + bootstrap::call_timeout;

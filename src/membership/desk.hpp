@@ -39,7 +39,7 @@ class Desk {
   /// One of them has answered as a running rank, or else is gone from its address.
   void note_call(const wire::Member& process, bool has_answered, Clock::time_point now);
 
-  /// For the ranks of that job. It covers all that any answer has let a rank rely on.
+  /// For the ranks of that job. It covers every change of holders that any answer has told of.
   [[nodiscard]] wire::Letter notice(const wire::Run& run) const;
   /// It rises whenever there is cause for a notice.
   [[nodiscard]] std::uint64_t news() const { return log_.length() + turns_of_events_; }

@@ -5,6 +5,7 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 
 #include "bootstrap/rpc/rpc_loop.hpp"
@@ -87,24 +88,30 @@ std::optional<wire::Letter> Hotline::receive() {
 
 Hotlines::Hotlines(std::function<wire::Letter(const wire::Run&)> notice)
     : notice_(std::move(notice)),
-      most_(bootstrap::descriptor_limit() / 4),
+      most_(bootstrap::descriptor_limit() / 3),
       poller_(::epoll_create1(EPOLL_CLOEXEC)) {}
 
-void Hotlines::hold(os::Descriptor socket, const wire::Run& run) {
+void Hotlines::hold(os::Descriptor socket, const wire::Run& run, bool is_quiet) {
   Hotline line(std::move(socket));
   const int key = line.socket();
   epoll_event interest{.events = EPOLLIN, .data = {.fd = key}};
   if (lines_.size() >= most_ || ::epoll_ctl(poller_.get(), EPOLL_CTL_ADD, key, &interest) != 0)
     return line.break_off();
-  line.send(notice_(run));
-  if (line.state() == Hotline::State::open) lines_.emplace(key, Held{std::move(line), run});
+  const wire::Letter notice = notice_(run);
+  line.send(notice);
+  if (line.state() == Hotline::State::open)
+    lines_.emplace(key, Held{std::move(line), run, is_quiet, notice.greeting});
 }
 
 void Hotlines::notify() {
   std::map<wire::Run, wire::Letter> notices;
   for (auto& [socket, held] : lines_) {
     if (!notices.contains(held.run)) notices[held.run] = notice_(held.run);
-    held.line.send(notices[held.run]);
+    const wire::Letter& notice = notices[held.run];
+    const bool is_same =
+        std::ranges::equal(wire::bytes_of(notice.greeting), wire::bytes_of(held.last_notice));
+    if (!held.is_quiet || !is_same) held.line.send(notice);
+    held.last_notice = notice.greeting;
   }
   std::erase_if(lines_,
                 [](const auto& held) { return held.second.line.state() != Hotline::State::open; });

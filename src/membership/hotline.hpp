@@ -11,6 +11,9 @@
 // A *hotline* is a connection to the keeper that stays open after its handshake. A request and its
 // answer then take a packet each, where a call takes a dozen, and the keeper sends a notice on it
 // whenever it has news. Whatever fails on a hotline is done again by a call.
+//
+// A process that dies with a request unread resets that connection, and notices may be lost with
+// it. So a rank also keeps a *quiet* hotline, on which it sends nothing, to see the keeper end.
 namespace landfall::membership {
 
 /// Either end. Nothing here waits.
@@ -41,14 +44,14 @@ class Hotline {
   State state_ = State::open;
 };
 
-/// The keeper's ends. They take a quarter of its descriptors at most.
+/// The keeper's ends. They take a third of its descriptors at most.
 class Hotlines {
  public:
   /// `notice` gives the latest for the ranks of a job.
   explicit Hotlines(std::function<wire::Letter(const wire::Run&)> notice);
 
-  /// The line begins with the latest notice.
-  void hold(os::Descriptor socket, const wire::Run& run);
+  /// The line begins with the latest notice. A quiet one gets only those that differ from the last.
+  void hold(os::Descriptor socket, const wire::Run& run, bool is_quiet);
   /// Sends it on every line.
   void notify();
   /// Answers requests that have come.
@@ -60,6 +63,8 @@ class Hotlines {
   struct Held {
     Hotline line;
     wire::Run run;
+    bool is_quiet;
+    wire::Greeting last_notice;
   };
 
   std::function<wire::Letter(const wire::Run&)> notice_;

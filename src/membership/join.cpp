@@ -177,6 +177,7 @@ bootstrap::Membership join_as_rank(const Options& options) {
   LogRegistry registry(options);
   bootstrap::Membership membership =
       bootstrap::join_with(options, has_log(options) ? &registry : nullptr);
+  if (options.spare) note_taken_by_spare(options);
   membership.entries = registry.entries_of(membership.roster);
   return membership;
 }

@@ -8,6 +8,7 @@
 #include "bootstrap/rpc/interfaces.hpp"
 #include "bootstrap/rpc/listener.hpp"
 #include "bootstrap/secret.hpp"
+#include "bootstrap/text.hpp"
 #include "membership/keeper_line.hpp"
 #include "membership/roll_call.hpp"
 
@@ -19,13 +20,16 @@ constexpr std::chrono::milliseconds look_period{40};
 /// A decision looks at every rank, so it is made for several reports at once.
 constexpr std::chrono::milliseconds busy_period{4};
 constexpr std::chrono::milliseconds doubt_period{400};
+constexpr std::chrono::milliseconds mending_period{250};
 
 }  // namespace
 
 Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSettings& settings)
     : launch_(std::move(launch)),
       is_launchers_(settings.is_launchers),
-      desk_(std::move(storage), bootstrap::random_value<std::uint64_t>() | 1,
+      folder_(uses_folder(launch_) ? std::make_shared<KeptFolder>(launch_.job_dir, storage)
+                                   : nullptr),
+      desk_(folder_ ? folder_ : std::move(storage), bootstrap::random_value<std::uint64_t>() | 1,
             {settings.replacement_time, settings.is_launchers, settings.min_ranks,
              std::bind_front(&bootstrap::Interfaces::owns, bootstrap::Interfaces())}) {
   if (settings.looks_for_crashes) lifelines_.emplace();
@@ -49,10 +53,13 @@ Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSet
   }
 }
 
+/// The launcher's own log cannot be an old copy, so others may write to it directly.
+std::string Keeper::published_address() const {
+  return address_ + std::string(is_launchers_ ? or_no_keeper : "");
+}
+
 void Keeper::publish_address() {
-  // The launcher's own log cannot be an old copy, so others may write to it directly.
-  const std::string suffix(is_launchers_ ? or_no_keeper : "");
-  bootstrap::PrivateFolder(launch_.job_dir).write(keeper_file, address_ + suffix);
+  bootstrap::PrivateFolder(launch_.job_dir).write(keeper_file, published_address());
 }
 
 bool Keeper::has_a_secret() const {
@@ -83,7 +90,8 @@ void Keeper::take(const bootstrap::Outcome& call) {
   if (!call.socket) return;
   const Request request{call.message.greeting.is_retry};
   if (request == Request::stay)
-    hotlines_.hold(std::move(*call.socket), call.message.greeting.sender.run);
+    hotlines_.hold(std::move(*call.socket), call.message.greeting.sender.run,
+                   /*is_quiet=*/call.message.greeting.session != 0);
   if (request == Request::report && lifelines_ && !call.message.report.empty())
     lifelines_->hold(call.message.greeting.sender, call.socket);
 }
@@ -128,6 +136,26 @@ void Keeper::look_into_doubts() {
   }
 }
 
+void Keeper::mend_folder() {
+  next_mending_ = Clock::now() + mending_period;
+  if (!folder_->mend()) return;
+  const std::string named =
+      bootstrap::PrivateFolder(launch_.job_dir).read(keeper_file).value_or("");
+  if (named == published_address()) return;
+  if (std::exchange(is_unrivalled_, false)) return publish_address();
+  // It may name a newer keeper, or be from a backup.
+  bootstrap::Endpoints endpoints;
+  for (const std::string_view text : bootstrap::split(named, ',')) {
+    if (const auto endpoint = bootstrap::parse_endpoint(text)) endpoints.push_back(*endpoint);
+  }
+  next_mending_ = Clock::time_point::max();
+  service_->rpc.call(endpoints, make_request(Request::notice, 0), bootstrap::call_timeout,
+                     [this](const bootstrap::Outcome& outcome) {
+                       is_unrivalled_ = outcome.result < bootstrap::Result::silent;
+                       next_mending_ = Clock::now() + mending_period;
+                     });
+}
+
 void Keeper::take_turn() {
   desk_.decide(Clock::now());
   if (!service_ && !has_a_secret()) return std::this_thread::sleep_for(look_period);
@@ -136,6 +164,7 @@ void Keeper::take_turn() {
   service_->announcer.take_turn();
   if (lifelines_) look_for_crashes();
   look_into_doubts();
+  if (folder_ && Clock::now() >= next_mending_) mend_folder();
   const Clock::time_point began = Clock::now();
   was_called_ = false;
   const auto end = [&] { return began + (was_called_ ? busy_period : look_period); };

@@ -9,6 +9,7 @@
 #include "membership/announcer.hpp"
 #include "membership/desk.hpp"
 #include "membership/hotline.hpp"
+#include "membership/kept_folder.hpp"
 #include "membership/lifelines.hpp"
 #include "os/descriptor.hpp"
 
@@ -53,6 +54,7 @@ class Keeper {
     Announcer announcer;
   };
 
+  [[nodiscard]] std::string published_address() const;
   void publish_address();
   [[nodiscard]] bool has_a_secret() const;
   void begin_service();
@@ -61,11 +63,15 @@ class Keeper {
   void send_notice();
   void look_for_crashes();
   void look_into_doubts();
+  void mend_folder();
   /// A founder's fence says nothing, and gets an answer all the same.
   void call(const wire::Member& process, bootstrap::CallHandler handler);
 
   Options launch_;
   bool is_launchers_;
+  std::shared_ptr<KeptFolder> folder_;  ///< Null if the job has none.
+  Clock::time_point next_mending_{};
+  bool is_unrivalled_ = false;  ///< The folder names another keeper, which is not there.
   Desk desk_;
   std::optional<Lifelines> lifelines_;
   Hotlines hotlines_{std::bind_front(&Desk::notice, &desk_)};

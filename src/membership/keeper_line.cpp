@@ -144,13 +144,19 @@ wire::Letter KeeperLine::call(wire::Letter letter, std::vector<wire::Member> rel
   const Clock::time_point began = Clock::now();
   bootstrap::Outcome outcome = dial(endpoints, std::move(letter), timeout_, std::move(relays));
   const std::uint64_t life = outcome.message.greeting.sender.life;
+  read_quiet_line();
   // A proxy on the way may have ended the hotline, so that keeper must be gone from its port too.
   if (life == 0 ? !outcome.refusals.empty() : life != hotlines_life_) {
     take_news();
     if (likely_end_) certain_end_ = likely_end_;
   }
-  likely_end_.reset();
-  if (life != 0 && life != hotlines_life_) drop_hotline();
+  // A call that the keeper's death has cut short is no refusal, but the next one will be.
+  if (outcome.result == bootstrap::Result::unreachable || life != 0 || certain_end_)
+    likely_end_.reset();
+  if (life != 0 && life != hotlines_life_) {
+    drop_hotline();
+    drop_quiet_line();
+  }
   if (!outcome.is(wire::Verdict::accepted) && !outcome.is(wire::Verdict::lost)) {
     throw KeeperUnreachable(fmt::format(
         "the job's keeper does not answer ({}): check that it runs, {}and that its host lets calls "
@@ -172,14 +178,39 @@ wire::Letter KeeperLine::call(wire::Letter letter, std::vector<wire::Member> rel
 
 void KeeperLine::keep_hotline() {
   const std::uint64_t life = std::exchange(direct_life_, 0);
-  if (hotline_ || life == 0) return;
-  if (life == hotlines_life_ && Clock::now() < next_hotline_) return;
-  hotlines_life_ = life;
-  next_hotline_ = Clock::now() + pause_after_a_refusal;
-  wire::Letter request = make_request(Request::stay, 0);
+  if (life == 0) return;
+  if (std::exchange(hotlines_life_, life) != life) next_hotline_ = next_quiet_line_ = {};
+  if (!hotline_ && Clock::now() >= next_hotline_) {
+    next_hotline_ = Clock::now() + pause_after_a_refusal;
+    hotline_ = open_hotline(/*is_quiet=*/false);
+  }
+  if (wants_a_quiet_line_ && !quiet_line_ && Clock::now() >= next_quiet_line_) {
+    next_quiet_line_ = Clock::now() + pause_after_a_refusal;
+    quiet_line_ = open_hotline(/*is_quiet=*/true);
+  }
+}
+
+std::optional<Hotline> KeeperLine::open_hotline(bool is_quiet) {
+  wire::Letter request = make_request(Request::stay, is_quiet ? 1 : 0);
   request.greeting.sender.run = run_;
   const auto outcome = dial({answered_at_}, std::move(request), hotline_timeout + call_times_[0]);
-  if (outcome.socket) hotline_.emplace(std::move(*outcome.socket));
+  if (!outcome.socket) return std::nullopt;
+  wants_a_quiet_line_ = outcome.message.greeting.is_retry != 0 && run_ != wire::Run{};
+  return Hotline(std::move(*outcome.socket));
+}
+
+void KeeperLine::read_quiet_line() {
+  if (!quiet_line_) return;
+  while (const auto notice = quiet_line_->receive()) quiet_notice_ = notice->greeting;
+  if (quiet_line_->state() == Hotline::State::ended) likely_end_ = quiet_notice_;
+  if (quiet_line_->state() != Hotline::State::open) drop_quiet_line();
+}
+
+void KeeperLine::drop_quiet_line() {
+  if (quiet_line_) quiet_line_->break_off();
+  if (quiet_notice_) next_quiet_line_ = {};
+  quiet_line_.reset();
+  quiet_notice_.reset();
 }
 
 void KeeperLine::drop_hotline() {

@@ -42,7 +42,10 @@ class KeeperLine {
       std::function<bool()> is_unwanted = [] { return false; });
   KeeperLine(const KeeperLine&) = delete;
   KeeperLine& operator=(const KeeperLine&) = delete;
-  ~KeeperLine() { drop_hotline(); }
+  ~KeeperLine() {
+    drop_hotline();
+    drop_quiet_line();
+  }
 
   /// Throws `KeeperUnreachable` if no keeper answers. `relays` are ranks that may put the call
   /// through, if it does not connect.
@@ -78,6 +81,9 @@ class KeeperLine {
                           Clock::duration timeout, std::vector<wire::Member> relays = {});
   std::optional<wire::Letter> read_hotline(Clock::time_point deadline);
   void drop_hotline();
+  std::optional<Hotline> open_hotline(bool is_quiet);
+  void read_quiet_line();
+  void drop_quiet_line();
   void read_folder();
   bootstrap::Endpoints resolve();
 
@@ -97,11 +103,12 @@ class KeeperLine {
   wire::Run run_{};                ///< Of the last caller.
   std::uint64_t direct_life_ = 0;  ///< The keeper that answered the last call, if directly.
   Lifeline lifeline_;
-  std::optional<Hotline> hotline_;
+  std::optional<Hotline> hotline_, quiet_line_;
+  bool wants_a_quiet_line_ = false;
   std::uint64_t hotlines_life_ = 0;  ///< The keeper that was last asked for a hotline.
-  Clock::time_point next_hotline_{};
-  /// The hotline's last notice: while it is open, once it has ended, and once a call has agreed.
-  std::optional<wire::Greeting> notice_, likely_end_, certain_end_;
+  Clock::time_point next_hotline_{}, next_quiet_line_{};
+  /// A hotline's last notice: while it is open, once it has ended, and once a call has agreed.
+  std::optional<wire::Greeting> notice_, quiet_notice_, likely_end_, certain_end_;
   std::uint64_t keepers_life_ = 0;
 };
 

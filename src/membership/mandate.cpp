@@ -31,6 +31,7 @@ bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire:
   for (const Rank rank : report.closed) {
     if (job_.is_held_since(rank, report.changes)) closed_.insert(job_.roster()[rank].life);
   }
+  if (is_sure_) review();
   return true;
 }
 
@@ -149,20 +150,21 @@ void Mandate::count_pledges() {
 
 void Mandate::settle() {
   std::uint64_t held = job_.transcript().length();
-  if (held == settled_) return;
-  for (const wire::Member& holder : job_.holders()) {
-    if (const auto pledge = pledges_.find(holder.life); pledge != pledges_.end()) {
-      held = std::min(held, pledge->second.length);
-    } else if (job_.is_in_view(holder)) {
-      return;
+  const std::uint64_t least = std::max(settled_ + 1, job_.length_at_last_change());
+  // This runs for each report, so it begins with the rank that it waited for last time.
+  for (Rank step = 0; step < job_.size(); ++step, awaited_ = (awaited_ + 1) % job_.size()) {
+    const wire::Member& holder = job_.roster()[awaited_];
+    if (const auto pledge = pledges_.find(holder.life); job_.is_held(awaited_)) {
+      if (pledge == pledges_.end() && job_.is_in_view(holder)) return;
+      if (pledge != pledges_.end()) held = std::min(held, pledge->second.length);
     }
+    if (held < least) return;
   }
   const auto has_it = [this](const wire::Member& anchor) {
     return job_.holds(anchor) && pledges_.contains(anchor.life);
   };
-  if (held < job_.length_at_last_change()) return;
   if (std::ranges::none_of(anchors_, has_it) && !are_anchors_dead()) return;
-  settled_ = std::max(settled_, held);
+  settled_ = held;
   if (anchored_at_ != job_.changes()) choose_anchors();
 }
 
@@ -254,10 +256,6 @@ wire::KeepersWord Mandate::word() const {
                              ? spared_host_
                              : wire::HostAddress{},
           .standing = is_held_back_ ? Standing::cut_off : Standing::sure};
-}
-
-std::uint64_t Mandate::binding_length() const {
-  return std::max(settled(), job_.length_at_last_change());
 }
 
 }  // namespace landfall::membership

@@ -58,8 +58,6 @@ class Mandate {
   /// Whether ranks that have not asked may be told whom the log has ended.
   [[nodiscard]] bool may_announce() const;
   [[nodiscard]] wire::KeepersWord word() const;
-  /// How much of the log a successor must have, if this keeper ends now.
-  [[nodiscard]] std::uint64_t binding_length() const;
 
  private:
   struct Pledge {
@@ -90,6 +88,7 @@ class Mandate {
   bool awaits_a_member_ = false;  ///< And not only processes that have yet to ask for a view.
   bool is_held_back_ = false;
   std::uint64_t settled_ = 0;
+  Rank awaited_ = 0;
   Roster anchors_;
   /// The job's `changes` when they were chosen, and the keeper's address if none of them is there.
   std::uint64_t anchored_at_ = 0;

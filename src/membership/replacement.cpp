@@ -233,6 +233,13 @@ void insist(Joiner& joiner, const std::function<void()>& step) {
   for (;; joiner.rpc.wait_for(250ms)) {
     try {
       return step();
+    } catch (const EntryRefused&) {
+      if (Clock::now() < joiner.deadline()) continue;
+      give_up(
+          "the job's keeper does not let rank {} in. Either its host has been retired twice for "
+          "passing no data, with no commit since, or the keeper hears too few of the ranks to be "
+          "sure of its log. {}",
+          joiner.self.rank, advice_on_missing_ranks);
     } catch (const KeeperUnreachable&) {
       if (Clock::now() >= joiner.deadline()) throw;
     }

@@ -1,8 +1,10 @@
 #include "membership/spare.hpp"
 
 #include <cstdlib>
+#include <set>
 #include <thread>
 
+#include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/join/joiner.hpp"
 #include "bootstrap/secret.hpp"
@@ -85,7 +87,36 @@ std::optional<Rank> open_rank_of(const Job& job) {
   return open[bootstrap::random_value<std::uint32_t>() % open.size()];
 }
 
+std::string mark_of_spare(Rank rank) { return fmt::format("spare-for-{}", rank); }
+
+/// The script of a rank that a spare has taken has ended, so it starts no process in later stages.
+/// Only in a job folder can another process found a stage in its place.
+std::optional<Rank> claim_for_stage(const Options& options, const History& log,
+                                    std::uint64_t stage) {
+  if (!uses_folder(options) || log.jobs().empty()) return std::nullopt;
+  std::set<Rank> replaced;
+  for (const Job& job : log.jobs()) {
+    for (const wire::Member& place : job.endings() > 0 ? job.roster() : Roster{}) {
+      if (place.generation > 0) replaced.insert(place.rank);
+    }
+  }
+  const bootstrap::PrivateFolder folder(options.job_dir);
+  const std::string claim = bootstrap::make_secret_text();
+  for (const Rank rank : replaced) {
+    if (!folder.has(mark_of_spare(rank))) continue;
+    const std::string name = fmt::format("{}-in-{:016x}", mark_of_spare(rank), stage);
+    folder.write_once(name, claim);
+    if (folder.read(name) == claim) return rank;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+void note_taken_by_spare(const Options& options) {
+  if (uses_folder(options))
+    bootstrap::PrivateFolder(options.job_dir).write_once(mark_of_spare(options.rank), "");
+}
 
 void exit_unneeded() {
   std::exit(EXIT_SUCCESS);  // NOLINT(concurrency-mt-unsafe): it is what the program would do
@@ -120,6 +151,7 @@ Rank await_vacancy(const Options& options) {
     refuse_if_aborted(log);
     const Job* const job = log.job_of(stage);
     if (job == nullptr) {
+      if (const auto rank = claim_for_stage(options, log, stage)) return *rank;
       if (Clock::now() >= deadline) bootstrap::give_up("this spare found no job: {}", problem);
       std::this_thread::sleep_for(look_period);
       continue;

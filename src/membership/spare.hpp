@@ -10,8 +10,11 @@ namespace landfall::membership {
 struct VacancyFilled : std::exception {};
 
 /// Waits until the log of the job that `options` name shows a retired rank, and returns that.
+/// In a stage that has yet to begin, it may also return one that a spare took in an earlier stage.
 /// If the job ends first, the process exits with 0. Throws `Exception`.
 Rank await_vacancy(const Options& options);
+/// For a spare that has joined as `options.rank`.
+void note_taken_by_spare(const Options& options);
 
 /// Ends a spare or a restarted process whose job has no work for it, so that the program need not
 /// know of such processes.

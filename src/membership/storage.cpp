@@ -37,9 +37,9 @@ class FolderStorage final : public Storage {
 
   std::vector<Entry> read(std::uint64_t from) override {
     return read_some(from, [this](std::uint64_t index) -> std::optional<Entry> {
-      const auto bytes = folder_.read(name_of(index));
+      const auto bytes = folder_.read(file_of_entry(index));
       if (!bytes) return std::nullopt;
-      const std::string path = folder_.path() + '/' + name_of(index);
+      const std::string path = folder_.path() + '/' + file_of_entry(index);
       std::vector<Entry> entries = decode(*bytes, path);
       if (entries.size() != 1) bootstrap::give_up("the job's log is damaged, in {}", path);
       return std::move(entries.front());
@@ -47,12 +47,10 @@ class FolderStorage final : public Storage {
   }
 
   void offer(std::uint64_t index, const Entry& entry) override {
-    folder_.write_once(name_of(index), encode(entry));
+    folder_.write_once(file_of_entry(index), encode(entry));
   }
 
  private:
-  static std::string name_of(std::uint64_t index) { return fmt::format("log-{}", index); }
-
   bootstrap::PrivateFolder folder_;
 };
 
@@ -157,6 +155,8 @@ class GuardedFolder final : public Storage {
 };
 
 }  // namespace
+
+std::string file_of_entry(std::uint64_t index) { return fmt::format("log-{}", index); }
 
 std::shared_ptr<Storage> storage_in_folder(const std::string& path) {
   return std::make_shared<FolderStorage>(path);

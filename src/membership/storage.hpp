@@ -57,6 +57,8 @@ class KeeperRestarted : public Exception {
   wire::Endpoint at;  ///< Where the new one listens, if that is known.
 };
 
+/// Its name in a job folder.
+std::string file_of_entry(std::uint64_t index);
 /// A file for each entry, in a job folder. Threads may share it.
 std::shared_ptr<Storage> storage_in_folder(const std::string& path);
 /// The job folder if there is one, and otherwise this process's memory. Threads may share it.

@@ -79,6 +79,7 @@ std::vector<wire::Member> Suspicion::judge(const Job& job, const std::vector<Bre
   for (const auto& [rank, cause] : causes) {
     if (cause.incidents < incidents_to_convict) continue;
     convicts.push_back(job.roster()[rank]);
+    convictions_[convicts.back().endpoint.address].insert(counted_view_);
     // Of a pair that has failed only with each other, the wrong one may go. The other keeps its
     // record, so it goes at its next break, and costs the job no second partner.
     if (cause.partner_hosts > 1 || cause.partners > 1) surely_at_fault.insert(convicts.back().life);
@@ -87,6 +88,12 @@ std::vector<wire::Member> Suspicion::judge(const Job& job, const std::vector<Bre
     std::erase_if(blames,
                   [&](const Blame& each) { return surely_at_fault.contains(each.partner); });
   return convicts;
+}
+
+bool Suspicion::shuns(const Job& job, const wire::Member& process) const {
+  if (job.checkpoint() && job.checkpoint()->view > counted_view_) return false;
+  const auto convictions = convictions_.find(process.endpoint.address);
+  return convictions != convictions_.end() && convictions->second.size() > 1;
 }
 
 }  // namespace landfall::membership

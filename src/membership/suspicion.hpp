@@ -26,6 +26,8 @@ class Suspicion {
   /// than `apart` from a process's last incident belong to that.
   std::vector<wire::Member> judge(const Job& job, const std::vector<Break>& breaks,
                                   Clock::time_point now, Clock::duration apart);
+  /// Whether processes at that one's address have been retired twice since the last commit.
+  [[nodiscard]] bool shuns(const Job& job, const wire::Member& process) const;
 
  private:
   using Host = decltype(wire::Endpoint::address);
@@ -54,8 +56,9 @@ class Suspicion {
 
   std::uint64_t counted_view_ = 0;
   // Since the last commit.
-  std::map<std::uint64_t, std::vector<Blame>> blames_;  ///< By life, oldest first.
-  std::map<Host, std::set<Host>> partner_hosts_;        ///< These outlast a restart.
+  std::map<std::uint64_t, std::vector<Blame>> blames_;   ///< By life, oldest first.
+  std::map<Host, std::set<Host>> partner_hosts_;         ///< These outlast a restart.
+  std::map<Host, std::set<std::uint64_t>> convictions_;  ///< The views in which they fell.
 };
 
 }  // namespace landfall::membership

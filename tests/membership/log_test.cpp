@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "membership/desk.hpp"
+#include "membership/kept_folder.hpp"
 #include "membership/request.hpp"
 #include "membership/roll_call.hpp"
 #include "membership/suspicion.hpp"
@@ -87,6 +88,18 @@ TEST_F(Suspicions, FallOnNobodyWhenAllAreHitAlike) {
   EXPECT_THAT(retired_after(6s, 0, 1), IsEmpty());
 }
 
+TEST_F(Suspicions, KeepAHostThatFailsTwiceOutUntilTheNextCommit) {
+  for (std::uint32_t generation = 1; generation < 3; ++generation) {
+    EXPECT_FALSE(suspicion_.shuns(job_, process(1)));
+    job_.apply(Kind::replace, process(1, generation));
+    for (int incident = 0; incident < 3; ++incident) retired_after(6s, {{0, 1}, {2, 1}});
+  }
+  EXPECT_TRUE(suspicion_.shuns(job_, process(1)));
+  job_.begin_view(job_.view().number + 1);
+  job_.commit(1, "");
+  EXPECT_FALSE(suspicion_.shuns(job_, process(1)));
+}
+
 TEST_F(Suspicions, CountOneFaultOnceAndEndAtACommit) {
   for (int view = 0; view < 9; ++view) EXPECT_THAT(retired_after(50ms, 0, 1), IsEmpty());
   EXPECT_THAT(retired_after(6s, 0, 1), IsEmpty());
@@ -146,6 +159,27 @@ TEST(Decisions, AreNoneThatTheLogWouldIgnore) {
   storage->offer(1, {Kind::found, founders()});
   desk.decide({});
   EXPECT_EQ(desk.log().length(), 2);
+}
+
+TEST(LogInAFolder, GetsBackWhatItLosesUnlessAnotherJobHasIt) {
+  const test::TemporaryFolder folder;
+  const bootstrap::PrivateFolder files(folder.path());
+  files.write("token", "first");
+  KeptFolder kept(folder.path(), storage_in_folder(folder.path()));
+  for (std::uint64_t index = 0; index < 3; ++index) kept.offer(index, {Kind::view, {}, index});
+  ASSERT_EQ(kept.read(0).size(), 3U);
+  const auto mended_length = [&] {
+    for (int look = 0; look < 5; ++look) kept.mend();
+    return storage_in_folder(folder.path())->read(0).size();
+  };
+  remove(folder.path() / "log-0");
+  EXPECT_EQ(mended_length(), 3U);
+  remove(folder.path() / "log-2");
+  kept.offer(3, {Kind::view});
+  EXPECT_EQ(mended_length(), 4U);
+  remove(folder.path() / "log-0");
+  files.write("token", "second");
+  EXPECT_EQ(mended_length(), 0U);
 }
 
 TEST(LogInAFolder, GivesEachOfManyWritersAGenerationOfItsOwn) {

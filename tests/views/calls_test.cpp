@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "bootstrap/directory/private_folder.hpp"
 #include "membership/keeper_line.hpp"
 #include "membership/log.hpp"
 #include "membership/roll_call.hpp"
@@ -224,6 +225,22 @@ TEST(View, ComesFromAKeeperWhoseFolderHasFailedForAWhile) {
   EXPECT_TRUE(first.stays_empty());
   remove(nodes.job_dir() / "log-1");
   EXPECT_EQ(view_from(first).number(), view_from(second).number());
+}
+
+TEST_F(Views, ComeFromAKeeperWhoseAddressABackupHasReplaced) {
+  const bootstrap::PrivateFolder folder(nodes.job_dir());
+  const std::string old_address = folder.read(membership::keeper_file).value();
+  nodes.start_keeper();
+  const auto address = folder.read(membership::keeper_file);
+  folder.write(membership::keeper_file, old_address);
+  ASSERT_TRUE(eventually([&] { return folder.read(membership::keeper_file) == address; }));
+  EXPECT_EQ(next_views()[0].number(), 1U);
+}
+
+TEST_F(Views, TellAReplacementThatTheirFolderHasLostAFile) {
+  remove(nodes.job_dir() / "secret");
+  EXPECT_THAT([&] { nodes.replace(1); },
+              testing::ThrowsMessage<Exception>(HasSubstr("has lost its file")));
 }
 
 TEST(View, NeedsAKeeper) {

@@ -226,6 +226,30 @@ TEST(ViewFaults, ARankThatIsLostWhileTheKeeperIsDownIsRetiredByTheNext) {
   keeper.restart();
 }
 
+TEST(ViewFaults, AKeeperThatDiesWithReportsUnreadIsSeenToEnd) {
+  Scenario job({.ranks = 3, .own_networks = true});
+  HostsKeeper keeper(job);
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    const Node node = Node::join(by_host_list(options, three_hosts), queue);
+    const View first = next_view(node);
+    const auto waiting = until_its_end(first);
+    job.mark("working");
+    job.await("keeper stopped");
+    first.commit({1}, [](const Completion&) {});
+    job.mark("reported");
+    EXPECT_FALSE(waiting.wait().ok());
+    EXPECT_THAT(members_of(next_view(node)), ElementsAre(0, 1));
+  });
+  job.await("working", 3);
+  keeper.stop();
+  job.mark("keeper stopped");
+  job.await("reported", 3);
+  std::this_thread::sleep_for(100ms);
+  keeper.kill();
+  job.stop(2);
+  keeper.restart();
+}
+
 /// Nobody sees the keeper end, so the stopped rank may know of entries that the others lack.
 TEST(ViewFaults, AKeeperThatHasLostItsLogMakesNoViewUntilAllHaveVouched) {
   Scenario job({.ranks = 3, .own_networks = true});

@@ -96,6 +96,8 @@ class JobFolder final : public Directory {
   void create(Rank size) {
     folder_.claim();
     stage_.claim();
+    // `size` is made last. So a file that is missing after that is lost, and reading it says so.
+    if (folder_.has("size") || stage_.has("started")) return;
     if (secret_file_.empty()) folder_.write_once("secret", make_secret_text() + '\n');
     folder_.write_once("token", make_secret_text() + '\n');
     folder_.write_once("size", fmt::format("{}\n", size));

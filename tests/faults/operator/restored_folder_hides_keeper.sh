@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of V11. A running job's folder is backed up, its keeper is restarted, and the backup is copied over
 # the folder. The job must outlive a killed rank. CONTROL: the backup is not copied back.
-# Known issue: keeper does not answer
 source "$(dirname "$0")/lib.sh"
 chain graph.csv 3 2000
 export LANDFALL_JOB_DIR=$PWD/job LANDFALL_INTERFACE=lo LANDFALL_JOIN_TIMEOUT=5s LANDFALL_PEER_TIMEOUT=2s

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of V11 and O6. A running job's folder is put back from a backup that is a second old. The job saves
 # for three more seconds, and then a rank is killed. It must be replaced. CONTROL: the backup is not put back.
-# Known issue: one kill ended the job
 source "$(dirname "$0")/lib.sh"
 chain graph.csv 3 2000
 LANDFALL_PEER_TIMEOUT=2s landfall run -n 3 --restart --max-restarts 1 --job-dir job -- \

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "bootstrap/directory/private_folder.hpp"
+#include "membership/storage.hpp"
+
+namespace landfall::membership {
+
+/// A job folder as its keeper uses it. It remembers each entry that it has read, so that it can put
+/// back those that the folder loses, as when a backup is restored under a running job.
+class KeptFolder final : public Storage {
+ public:
+  KeptFolder(const std::string& path, std::shared_ptr<Storage> files)
+      : folder_(path), files_(std::move(files)) {}
+
+  std::vector<Entry> read(std::uint64_t from) override;
+  void offer(std::uint64_t index, const Entry& entry) override;
+
+  /// Puts back some of what is missing. Returns false, and does nothing, if the folder is being
+  /// removed or has gone to another job since the first call.
+  bool mend();
+
+ private:
+  bootstrap::PrivateFolder folder_;
+  std::shared_ptr<Storage> files_;
+  std::shared_ptr<Storage> memory_ = storage_for_keeper({});
+  std::uint64_t length_ = 0;
+  std::optional<std::string> token_;
+  /// The entries that have yet to be offered again.
+  std::uint64_t next_ = 0;
+  std::uint64_t end_ = 0;
+};
+
+}  // namespace landfall::membership
