@@ -14,6 +14,7 @@
 #include "bootstrap/failure.hpp"
 #include "bootstrap/hosts/node_list.hpp"
 #include "bootstrap/launched.hpp"
+#include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
 #include "landfall/hosts.hpp"
 #include "landfall/options.hpp"
@@ -173,6 +174,9 @@ std::string own_step() {
   // MPICH has no id, but starts all of its daemons in one step.
   if (is_under_another_launcher() && find({"OMPI_COMM_WORLD_RANK", "PMIX_RANK"})) {
     read({"PMIX_NAMESPACE"}, id);
+    // That repeats with mpirun's process id. This key is random, but is not meant to be shown.
+    if (const auto key = find({"OMPI_MCA_orte_precondition_transports"}); key && !id.empty())
+      id += fmt::format(".{:016x}", hash_of_stage(key->value));
   } else if (job && step) {
     id = fmt::format("{}.{}", job->value, step->value);
     // A job that is requeued keeps its number, and may count its steps from 0 again.

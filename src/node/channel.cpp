@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "bootstrap/notes.hpp"
+#include "landfall/view.hpp"
 #include "node/core.hpp"
 #include "node/exit_turn.hpp"
 #include "node/hold.hpp"
@@ -149,6 +151,8 @@ Callback begin_work(const Channel& channel, Callback callback, bool holds_drains
         if (!callback) return hold.end(std::move(done.error));
         hold.end({});  // First, as for a plain post: the callback itself may wait for a drain.
         if (done.ok()) return callback(std::move(done));
+        if (calls_for_next_view(done.error.code))
+          bootstrap::leave_note(bootstrap::Note::lost_a_peer);
         // A collective's failure can come with the success of its last step.
         tell_of_failure(loop.unheard_failures(), id, [&] { callback(std::move(done)); });
       };

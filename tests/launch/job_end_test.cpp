@@ -119,6 +119,14 @@ TEST_P(JobEnd, ARetiredRankHasFailedWithoutAnyOptionToo) {
   EXPECT_THAT(errors(), HasSubstr("was retired"));
 }
 
+TEST_P(JobEnd, AStoppedRankThatOutlivesAllOthersHasFailed) {
+  const auto body = [](const Node& node) {
+    node.close();
+    return node.rank() == 1 ? std::raise(SIGSTOP) : 0;
+  };
+  EXPECT_EQ(run_ranks({}, body, "export LANDFALL_PEER_TIMEOUT=2s"), 128 + SIGKILL) << errors();
+}
+
 TEST_P(JobEnd, AnAbortLosesNoOutputBehindASlowReader) {
   constexpr int lines = 500;  // They fit into one pipe, but those of all three ranks do not.
   const auto body = [](const Node& node) {

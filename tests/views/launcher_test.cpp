@@ -148,16 +148,26 @@ TEST_F(Recovering, TakesAScriptPastAStageWhoseWorkIsDone) {
   EXPECT_THAT(notes(), Contains("rank 1 finished b"));
 }
 
-/// A stopped rank's ssh stays, as that to a lost host does.
+/// A stopped rank's ssh stays, as that to a lost host does. No host's pulses come through.
 TEST_F(Recovering, MovesASilentRankToASpareHostAndRetiresTheNext) {
   if (is_rank()) return lose({1, 2}, SIGSTOP);
   std::ofstream(file("hosts")) << "127.0.0.2\n127.0.0.3\n127.0.0.4\n127.0.0.5\n";
+  std::ofstream(file("remote"), std::ios::app) << " 2>/dev/null";
   const Command options{"--restart", "--spare-hosts=1", "--min-ranks=2"};
   EXPECT_EQ(run(on_hosts(with_this_test(options)),
                 std::string("export LANDFALL_PEER_TIMEOUT=2s; ") + isolate),
             0)
       << errors();
   EXPECT_THAT(notes(), ElementsAre("1: 0 1 2", "on 127.0.0.5", "2: 0 1 2", "3: 0 1"));
+}
+
+TEST_F(Recovering, RestartsAStoppedRankOnAHostThatSaysSo) {
+  if (is_rank()) return lose({1}, SIGSTOP);
+  // The survey never gets to end the rank, so that the keeper retires it first.
+  std::ofstream(file("remote")) << R"(mkfifo "$WORK/in$$"; exec 3<&0
+      grep --line-buffered -v end_if_stopped <&3 >"$WORK/in$$" & HOST=$1 sh -c "$2" <"$WORK/in$$")";
+  EXPECT_EQ(run(on_hosts(with_this_test({"--restart", "--min-ranks=2"})), isolate), 0) << errors();
+  EXPECT_THAT(notes(), ElementsAre("1: 0 1 2", "on 127.0.0.2", "2: 0 1 2"));
 }
 
 /// The restarted rank stands for one on a host that only ssh still reaches.

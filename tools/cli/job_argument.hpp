@@ -5,7 +5,7 @@
 
 #include "landfall/status.hpp"
 #include "launch/local_job.hpp"
-#include "launch/remote_job.hpp"
+#include "launch/remote_folder.hpp"
 
 namespace landfall::cli {
 

@@ -84,6 +84,18 @@ std::unique_ptr<Process> Agents::start(const ProcessSpec& spec) {
   return std::make_unique<Process>(std::make_unique<Handle>(*this, errand));
 }
 
+void Agents::disconnect(const std::string& host, std::chrono::seconds silence) {
+  const std::scoped_lock lock(mutex_);
+  Connection* const connection = hosts_.contains(host) ? hosts_[host].connection : nullptr;
+  if (connection == nullptr ||
+      std::chrono::steady_clock::now() - connection->trunk.heard_at() < silence)
+    return;
+  hosts_[host].connection = nullptr;
+  connection->trunk.end();
+  connection->carrier->exit = Exit{no_connection};
+  ::eventfd_write(bell_.get(), 1);
+}
+
 Agents::Connection& Agents::connection_for(const std::string& name) {
   if (hosts_[name].lacks_agent) return connections_.front();
   Host& host = hosts_[name];

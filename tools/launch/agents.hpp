@@ -34,6 +34,8 @@ class Agents {
   /// The command is `remote_start`, a host and a line. The result stands for that process, and must
   /// not outlive this object. Its end raises SIGCHLD.
   std::unique_ptr<Process> start(const ProcessSpec& spec);
+  /// Ends the connection to that host, if nothing has come on it for so long.
+  void disconnect(const std::string& host, std::chrono::seconds silence);
 
  private:
   class Handle;

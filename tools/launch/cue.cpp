@@ -13,6 +13,7 @@ namespace landfall::launch {
 namespace {
 
 constexpr std::size_t mark_digits = 8;
+constexpr const char* own_pulse_mark = "launcher";
 
 /// Leaves the bytes in the pipe.
 std::string peek_into(const std::filesystem::path& path) {
@@ -35,7 +36,8 @@ std::string peek_into(const std::filesystem::path& path) {
 ssize_t Cue::watch(std::span<const char> bytes, const std::function<ssize_t()>& read) {
   const std::scoped_lock lock(mutex_);
   const ssize_t count = read();
-  if (count > 0 && !text_.empty()) take_marks(last_read_.append(bytes.data(), count), marks_);
+  if (count > 0 && !text_.empty())
+    take_marks(last_read_.append(bytes.data(), count), marks_, last_pulse_);
   return count;
 }
 
@@ -44,15 +46,34 @@ std::vector<std::string> Cue::marks(const std::filesystem::path& pipe) {
   const std::scoped_lock lock(mutex_);
   std::vector<std::string> all = marks_;
   std::string unread = last_read_ + peek_into(pipe);
-  take_marks(unread, all);
+  std::string pulse;
+  take_marks(unread, all, pulse);
   return all;
 }
 
-void Cue::take_marks(std::string& bytes, std::vector<std::string>& marks) const {
+std::string Cue::last_pulse() {
+  const std::scoped_lock lock(mutex_);
+  return last_pulse_;
+}
+
+void Cue::forget_pulse() {
+  const std::scoped_lock lock(mutex_);
+  last_pulse_.clear();
+}
+
+std::string Cue::own_pulse() const { return text_ + own_pulse_mark + '\n'; }
+
+void Cue::take_marks(std::string& bytes, std::vector<std::string>& marks,
+                     std::string& pulse) const {
   const std::size_t length = text_.size() + mark_digits;
   for (std::size_t at = 0;
        (at = bytes.find(text_)) != std::string::npos && at + length <= bytes.size();) {
-    marks.push_back(bytes.substr(at + text_.size(), mark_digits));
+    const std::string mark = bytes.substr(at + text_.size(), mark_digits);
+    if (mark.starts_with("pulse")) {
+      pulse = mark;
+    } else if (mark != own_pulse_mark) {
+      marks.push_back(mark);
+    }
     bytes.erase(0, at + length);
   }
   bytes.erase(0, bytes.size() - std::min(bytes.size(), length));

@@ -27,6 +27,12 @@ class Cue {
   /// Of all cues so far, also those that are still in the pipe, whose reader may be waiting for
   /// room to print.
   [[nodiscard]] std::vector<std::string> marks(const std::filesystem::path& pipe);
+  /// Pulses come all the time, so only the last is kept, and it is not among the marks. Empty if
+  /// none has been read since `forget_pulse`.
+  [[nodiscard]] std::string last_pulse();
+  void forget_pulse();
+  /// The launcher's own pulse. It is a cue too, so that a terminal's echo of it is not printed.
+  [[nodiscard]] std::string own_pulse() const;
   /// Takes it off the end of a line, which it may have interrupted. False if it is not there.
   bool strip(std::string& line) const;
   [[nodiscard]] bool is_echo(const std::string& line) const {
@@ -35,12 +41,13 @@ class Cue {
 
  private:
   /// Moves the marks from `bytes` to `marks`, and leaves only what may be the start of a cue.
-  void take_marks(std::string& bytes, std::vector<std::string>& marks) const;
+  void take_marks(std::string& bytes, std::vector<std::string>& marks, std::string& pulse) const;
 
   const std::string text_;
   std::mutex mutex_;
   std::string last_read_;  // It may be the start of the cue.
   std::vector<std::string> marks_;
+  std::string last_pulse_;
 };
 
 }  // namespace landfall::launch

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <csignal>
 #include <system_error>
 #include <utility>
 
@@ -26,8 +27,8 @@ constexpr std::size_t most_held_bytes = 256 << 20;
 
 }  // namespace
 
-EndWatch::EndWatch(RankSet& ranks, std::function<Command(Rank)> await_end)
-    : ranks_(ranks), await_end_(std::move(await_end)), next_look_(Clock::now() + period) {}
+EndWatch::EndWatch(RankSet& ranks, Hosts hosts)
+    : ranks_(ranks), hosts_(std::move(hosts)), longest_silence_(keeper::longest_silence()), next_look_(Clock::now() + period) {}
 
 Clock::time_point EndWatch::look_after(const std::set<Rank>& live) {
   std::erase_if(watches_, [&](const auto& entry) {
@@ -49,6 +50,7 @@ Clock::time_point EndWatch::look_after(const std::set<Rank>& live) {
       is_busy = true;
       continue;
     }
+    if (is_due) ranks_.send_pulse(rank);
     try {
       if (watch.question && (is_due || watch.question->process.wait_for({}))) take_answer(watch);
       take_output(rank, watch);
@@ -62,6 +64,12 @@ Clock::time_point EndWatch::look_after(const std::set<Rank>& live) {
   return is_busy ? Clock::now() + pause_for_output : next_look_;
 }
 
+bool EndWatch::is_stopped(Rank rank) const {
+  const auto watch = watches_.find(rank);
+  return watch != watches_.end() && watch->second.silence < 4 * period &&
+         ranks_.last_pulse_of(rank).ends_with('T');
+}
+
 void EndWatch::look_at(Rank rank, Watch& watch) {
   std::vector<Seams::Level> levels;
   bool is_stuck = false;
@@ -71,8 +79,28 @@ void EndWatch::look_at(Rank rank, Watch& watch) {
     is_stuck = is_stuck || (level.is_full && !watch.levels.empty() && level == watch.levels[index]);
   }
   if (levels != watch.levels) watch.farewell = ranks_.farewell_of(rank);
+  // A pulse may be waiting for room. Before the first, the command may still be on its way.
+  const bool is_silent = levels == watch.levels &&
+                         std::ranges::none_of(levels, &Seams::Level::is_full) &&
+                         !ranks_.last_pulse_of(rank).empty();
+  if (!is_silent) watch.silence = {};
+  watch.is_reprieved = watch.is_reprieved && is_silent;
   watch.levels = std::move(levels);
   if (is_stuck && !watch.farewell) ask_host(rank, watch);
+  if (is_silent) count_silence(rank, watch);
+}
+
+void EndWatch::count_silence(Rank rank, Watch& watch) {
+  watch.silence += period;
+  if (watch.silence >= longest_silence_) {
+    hosts_.disconnect(rank);
+    ranks_.process(rank).regard_as_ended({no_connection});
+    ranks_.process(rank).signal(SIGKILL);
+  } else if (!watch.is_reprieved && watch.silence >= longest_silence_ / 3 &&
+             probes_.has_answered(hosts_.probe(rank), Clock::now() - longest_silence_ / 6)) {
+    watch.is_reprieved = true;
+    watch.silence = {};
+  }
 }
 
 void EndWatch::ask_host(Rank rank, Watch& watch) {
@@ -82,7 +110,7 @@ void EndWatch::ask_host(Rank rank, Watch& watch) {
   }
   --questions_left_;
   watch.question = questions_.emplace_back(std::make_shared<Question>(ProcessSpec{
-      .command = await_end_(rank),
+      .command = hosts_.await_end(rank),
       .output = ranks_.guardian().scratch() / fmt::format("answer.{}", ++questions_asked_),
       .errors = "/dev/null",
       .registry = ranks_.guardian().registry()}));

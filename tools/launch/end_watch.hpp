@@ -9,11 +9,20 @@
 #include <set>
 #include <vector>
 
+#include "launch/host_probes.hpp"
 #include "launch/rank_set.hpp"
 
 namespace landfall::launch {
 
-/// Finds remote ranks that have ended although their ssh has not.
+/// How to reach the host of a rank.
+struct Hosts {
+  std::function<Command(Rank)> await_end;  ///< Gives the command that runs `keeper::await_end` there.
+  std::function<Command(Rank)> probe;      ///< The same for `keeper::probe`.
+  std::function<void(Rank)> disconnect;    ///< Gives up any connection that it shares with others.
+};
+
+/// Finds remote ranks that have ended although their ssh has not, or whose hosts have fallen
+/// silent. It sends the pulses without which a host ends its ranks.
 ///
 /// A rank's output closes with a farewell that has its exit code. After that, ssh may linger for
 /// other ranks that share its connection, or for a daemon that keeps the output open. And while
@@ -21,11 +30,12 @@ namespace landfall::launch {
 /// asked, and once the rank is gone those lines are taken into memory.
 class EndWatch {
  public:
-  /// `await_end` gives the command that runs `keeper::await_end` on a rank's host.
-  EndWatch(RankSet& ranks, std::function<Command(Rank)> await_end);
+  EndWatch(RankSet& ranks, Hosts hosts);
 
   /// Has the process of each such rank count as ended. Returns when to call it again.
   Clock::time_point look_after(const std::set<Rank>& live);
+  /// Whether the rank's host has lately said that a signal has stopped it.
+  [[nodiscard]] bool is_stopped(Rank rank) const;
 
  private:
   struct Question {
@@ -38,6 +48,8 @@ class EndWatch {
   struct Watch {
     unsigned restarts = 0;
     std::vector<Seams::Level> levels{};  ///< Of its pipes, at the last look.
+    Clock::duration silence{};  ///< Looks are counted, so that a pause here condemns no host.
+    bool is_reprieved = false;  ///< A probe has been answered since the connection fell silent.
     std::optional<Exit> farewell{};
     std::shared_ptr<Question> question{};
     Clock::time_point ask_from{};
@@ -45,12 +57,15 @@ class EndWatch {
   };
 
   void look_at(Rank rank, Watch& watch);
+  void count_silence(Rank rank, Watch& watch);
   void ask_host(Rank rank, Watch& watch);
   static void take_answer(Watch& watch);
   void take_output(Rank rank, Watch& watch);
 
   RankSet& ranks_;
-  std::function<Command(Rank)> await_end_;
+  Hosts hosts_;
+  HostProbes probes_{ranks_.guardian()};
+  Clock::duration longest_silence_;
   std::map<Rank, Watch> watches_;
   /// None is ended early, since its ssh may have come to carry other connections.
   std::vector<std::shared_ptr<Question>> questions_;

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <cstdlib>
+#include <thread>
 
 namespace landfall::launch {
 namespace {
@@ -78,7 +79,11 @@ Guardian::Guardian(const fs::path& job_dir)
 
 Guardian::~Guardian() {
   ::shutdown(registry(), SHUT_WR);
-  process_->wait();
+  // The job folder's server may hang.
+  const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(10);
+  while (!process_->own_exit() && std::chrono::steady_clock::now() < end)
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  process_->let_go();
 }
 
 }  // namespace landfall::launch

@@ -5,14 +5,16 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <filesystem>
 
+#include "bootstrap/environment.hpp"
 #include "launch/cue.hpp"
 
 namespace landfall::launch::keeper {
 namespace {
 
-// Each script is one line without an exclamation mark, for the sake of login shells such as csh.
+// Each script is one line, for the sake of login shells such as csh.
 
 // Follows the orders. It has a session of its own, so that it is not stopped along with the rank.
 // It goes into the background only then, since the rank may be stopped as soon as it starts.
@@ -33,19 +35,34 @@ constexpr const char* servant =
     R"sh(for process in $(list | cut -d" " -f1); do )sh"
     R"sh([ "$process" = "$keeper" ] || kill -s KILL "$process"; done; )sh"
     R"sh(kill -s CONT "$keeper";; esac; }; )sh"
+    R"sh(end() { pass_on KILL; rm -r "$folder"; kill -s KILL 0; }; )sh"
+    // It runs all the time, so unlike `list` it starts no process.
+    R"sh(is_stopped() { for process; do children=; read -r line <"/proc/$process/stat" && )sh"
+    R"sh(case $line in *") T "*) return 0;; esac; )sh"
+    R"sh(read -r children <"/proc/$process/task/$process/children"; )sh"
+    R"sh(is_stopped $children && return 0; done; return 1; }; )sh"
     // It must not outlive the keeper, whose number may soon be another's. Only that holds the pipe.
+    // The pulses have a process of their own, since they wait while nobody reads the rank's errors.
     R"sh(if [ -p "$folder/alive" ]; then )sh"
-    R"sh({ read -r _ <&6; pass_on KILL; rm -r "$folder"; kill -s KILL 0; } 3<&- & fi; )sh"
+    R"sh(while :; do is_stopped $rank && state=T || state=R; )sh"
+    R"sh(echo "landfall-end-${LANDFALL_LAUNCH}pulse00$state" >&4; sleep 2 4>&-; done 3<&- & )sh"
+    R"sh(speaker=$!; )sh"
+    R"sh({ read -r _ <&6; kill -s KILL $speaker; end; } 3<&- 4>&- & fi; exec 4>&-; )sh"
     // A restart opens this pipe, to end a process whose host has not seen its connection fail.
-    R"sh(true <"$folder/end" 3<&- && { pass_on KILL; rm -r "$folder"; kill -s KILL 0; } 3<&- & )sh"
+    R"sh(true <"$folder/end" 3<&- && end 3<&- & )sh"
+    // Sleeps are counted, so that a pause of the whole host ends nothing. Until the trap is set,
+    // this signal is ignored.
+    R"sh({ silence=0; trap silence=0 URG; while [ $silence -lt "$4" ]; do )sh"
+    R"sh(silence=$((silence + 2)); sleep 2 || silence=0; done; end; } 3<&- & watchdog=$!; )sh"
+    R"sh(echo $watchdog >"$folder/watchdog"; )sh"
     R"sh({ while read -r order; do )sh"
-    R"sh(case $order in end_if_stopped) end_if_stopped;; )sh"
+    R"sh(case $order in end_if_stopped) end_if_stopped;; landfall-end-*) kill -s URG $watchdog;; )sh"
     R"sh(*) pass_on "$order";; esac; done; )sh"
     R"sh(rm -r "$folder"; pass_on KILL; kill -s KILL 0; } <&3 &)sh";
 
 constexpr const char* script =
     R"sh(tag=.$LANDFALL_LAUNCH.$LANDFALL_RANK; cd "$1" && folder=$(mktemp -d --suffix="$tag") || exit; )sh"
-    R"sh(servant=$2; shift 2; )sh"
+    R"sh(servant=$2 silence=$3; shift 3; )sh"
     R"sh(export LANDFALL_SECRET_FILE="$folder/secret" LANDFALL_HOSTS="$folder/hosts"; )sh"
     R"sh(for file in "$LANDFALL_SECRET_FILE" "$LANDFALL_HOSTS"; do )sh"
     R"sh((umask 077; until read -r _ text _ || exit; [ "$text" = . ]; do )sh"
@@ -62,7 +79,8 @@ constexpr const char* script =
     // The rank's own process starts the servant, so that it is there to get a waiting signal.
     R"sh((exec 5>&-; read -r rank _ _ parent _ </proc/self/stat; [ "$parent" = $$ ] || rank=; )sh"
     R"sh((trap "" $caught; )sh"
-    R"sh(setsid /bin/sh -c "$servant" landfall $$ "$rank" "$folder" >/dev/null 2>&1); )sh"
+    R"sh(setsid /bin/sh -c "$servant" landfall $$ "$rank" "$folder" "$silence" )sh"
+    R"sh(4>&2 >/dev/null 2>&1); )sh"
     R"sh(exec /bin/sh -c 'export LANDFALL_PID=$$; exec "$@"' landfall "$@" 3<&- 6<&-); )sh"
     R"sh(code=$?; trap "" $caught; )sh"
     R"sh(kill -s CONT 0; )sh"
@@ -85,15 +103,26 @@ constexpr const char* await_end_script =
     R"sh(while [ -O "$folder" ] && [ -d "/proc/$(cat "$folder/rank")" ]; do sleep 1; done; done; )sh"
     R"sh(echo "$2")sh";
 
+constexpr const char* probe_script =
+    R"sh(for folder in "${TMPDIR:-/tmp}"/*".$1."*; do )sh"
+    R"sh([ -O "$folder" ] && kill -s URG "$(cat "$folder/watchdog")" && echo "$2"; done)sh";
+
 /// With three for the exit code, they make a cue's mark.
 std::string digits_of(unsigned restarts) { return fmt::format("{:05}", restarts % 100'000); }
 
 }  // namespace
 
+std::chrono::seconds longest_silence() {
+  using std::chrono::seconds;
+  return 5 * std::clamp(std::chrono::ceil<seconds>(bootstrap::peer_timeout_from_environment()),
+                        seconds(6), seconds(86'400));
+}
+
 Command around(const Command& program) {
-  return wrapped({"setsid", "--wait", "/bin/sh", "-c", script, "landfall",
-                  std::filesystem::current_path(), servant},
-                 program);
+  return wrapped(
+      {"setsid", "--wait", "/bin/sh", "-c", script, "landfall", std::filesystem::current_path(),
+       servant, std::to_string(longest_silence().count())},
+      program);
 }
 
 Command with_farewell(const Command& command, const std::string& launch, unsigned restarts) {
@@ -123,6 +152,10 @@ std::string farewell(const std::string& launch) { return "landfall-end-" + launc
 Command await_end(const std::string& launch, Rank rank) {
   return {"/bin/sh", "-c", await_end_script, "landfall", fmt::format(".{}.{}", launch, rank),
           has_ended};
+}
+
+Command probe(const std::string& launch) {
+  return {"/bin/sh", "-c", probe_script, "landfall", launch, is_there};
 }
 
 std::string input(const std::string& secret, const std::string& hosts) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,12 +11,17 @@
 
 // The shell script that stands between ssh and a rank on another host. The secret and the hosts
 // file come on its standard input, so no command line shows them. Then come orders, one a line: a
-// signal's name, or `end_if_stopped`. It ends the rank when the input ends, which it
-// does however the launcher goes, or when the rank is restarted.
+// signal's name, `end_if_stopped`, or a pulse. It ends the rank when the input ends, when no pulse
+// has come for `longest_silence`, or when the rank is restarted. It sends pulses of its own, as
+// cues on standard error.
 namespace landfall::launch::keeper {
 
 inline constexpr const char* end_if_stopped = "end_if_stopped";
 inline constexpr const char* has_ended = "landfall-has-ended";
+inline constexpr const char* is_there = "landfall-is-there";
+
+/// For so long the launcher and a host wait for each other: five peer timeouts, and 30 s at least.
+std::chrono::seconds longest_silence();
 
 /// `program` under a keeper, in this process's working folder.
 Command around(const Command& program);
@@ -30,6 +36,8 @@ bootstrap::Notes notes_in(const std::vector<std::string>& marks, unsigned restar
 
 /// Prints `has_ended` once that rank of that launch has no process on this host.
 Command await_end(const std::string& launch, Rank rank);
+/// Stands in for a pulse to each rank of that launch on this host, and prints `is_there` for each.
+Command probe(const std::string& launch);
 
 /// A terminal on the way would echo it, so each line begins and ends with `Cue::unprintable`.
 std::string input(const std::string& secret, const std::string& hosts);

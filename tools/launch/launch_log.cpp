@@ -1,19 +1,14 @@
 #include "launch/launch_log.hpp"
 
+#include "bootstrap/background.hpp"
+
 namespace landfall::launch {
 namespace {
 
-// A log that cannot be used, as when a rank has removed the job folder, must not end a healthy job.
-// Errors then come later, and a replacement's `join` fails and gives the cause.
+constexpr std::chrono::milliseconds wait_period{50};
+constexpr std::chrono::seconds time_for_the_keeper{5};
 
-void if_possible(const std::function<void()>& step) {
-  try {
-    step();
-  } catch (const Exception&) {  // NOLINT(bugprone-empty-catch): see above.
-  }
-}
-
-void keep(const std::stop_token& stop, std::unique_ptr<membership::Keeper> keeper) {
+void keep(const std::stop_token& stop, std::unique_ptr<membership::Keeper> keeper) noexcept {
   while (!stop.stop_requested()) {
     try {
       keeper->take_turn();
@@ -26,33 +21,67 @@ void keep(const std::stop_token& stop, std::unique_ptr<membership::Keeper> keepe
 }  // namespace
 
 LaunchLog::LaunchLog(const Options& launch, const membership::KeeperSettings& settings)
-    : storage_(membership::storage_for_keeper(launch)) {
+    : storage_(membership::storage_for_keeper(launch)),
+      is_in_folder_(membership::uses_folder(launch)) {
   auto keeper = std::make_unique<membership::Keeper>(launch, storage_, settings);
   address_ = keeper->address();
-  thread_ = std::jthread(keep, std::move(keeper));
+  std::packaged_task<void(const std::stop_token&)> task(
+      [keeper = std::move(keeper)](const std::stop_token& stop) mutable {
+        keep(stop, std::move(keeper));
+      });
+  keeper_end_ = task.get_future();
+  thread_ = std::jthread(std::move(task));
 }
 
 LaunchLog::LaunchLog(const std::string& job_dir, const ProcessSpec& keeper)
     : storage_(membership::storage_in_folder(job_dir)), process_(keeper) {}
 
-void LaunchLog::retire(std::span<const Rank> ranks) {
+LaunchLog::~LaunchLog() {
+  if (!thread_.request_stop() || !is_in_folder_) return;
+  if (keeper_end_.wait_for(time_for_the_keeper) != std::future_status::ready) thread_.detach();
+}
+
+void LaunchLog::use_log(const std::function<void(membership::Log&)>& step) try {
+  if (is_given_up_) return;
+  if (!is_in_folder_ || !is_still_wanted_) return step(*log_);
+  auto done =
+      bootstrap::in_background("use the log", wait_period, [log = log_, step] { step(*log); });
+  for (auto waited = wait_period; done.wait_for(wait_period) != std::future_status::ready;) {
+    if (is_still_wanted_(waited += wait_period)) continue;
+    is_given_up_ = true;
+    log_ = std::make_shared<membership::Log>(storage_);
+    return;
+  }
+  done.get();
+} catch (const Exception&) {  // NOLINT(bugprone-empty-catch)
+  // A log that cannot be used, as when a rank has removed the job folder, must not end a healthy
+  // job. Errors then come later, and a replacement's `join` fails and gives the cause.
+}
+
+void LaunchLog::end_ranks(membership::Entry::Kind kind, std::span<const Rank> ranks) {
   if (ranks.empty()) return;
-  if_possible([&] { log_.end_ranks(membership::Entry::Kind::retire, ranks); });
+  use_log([kind, own = std::vector(ranks.begin(), ranks.end())](membership::Log& log) {
+    log.end_ranks(kind, own);
+  });
+}
+
+void LaunchLog::retire(std::span<const Rank> ranks) {
+  end_ranks(membership::Entry::Kind::retire, ranks);
   for (const Rank rank : ranks) {
     if (is_retired_by_others(rank)) last_retirements_[rank] = {job(), job()->changed_at(rank)};
   }
 }
 
 void LaunchLog::finish(std::span<const Rank> ranks) {
-  if (!ranks.empty()) if_possible([&] { log_.end_ranks(membership::Entry::Kind::finish, ranks); });
+  end_ranks(membership::Entry::Kind::finish, ranks);
 }
 
 void LaunchLog::give_up(Rank rank) {
-  if_possible([&] { log_.close_vacancy(rank); });
+  use_log([rank](membership::Log& log) { log.close_vacancy(rank); });
 }
 
 void LaunchLog::refresh() {
-  if_possible([&] { log_.refresh(); });
+  use_log([](membership::Log& log) { log.refresh(); });
 }
 
 bool LaunchLog::is_retired_by_others(Rank rank) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <future>
 #include <map>
 #include <optional>
 #include <span>
@@ -20,6 +22,14 @@ class LaunchLog {
   /// With `landfall keeper` as a process, since no thread can enter ranks' own networks.
   LaunchLog(const std::string& job_dir, const ProcessSpec& keeper);
 
+  ~LaunchLog();
+
+  /// While a job folder's server holds up one of the calls below, that calls `is_still_wanted`
+  /// every so often, with the time so far. If it says no, the log is empty from then on.
+  void while_waiting(std::function<bool(Clock::duration)> is_still_wanted) {
+    is_still_wanted_ = std::move(is_still_wanted);
+  }
+
   /// For LANDFALL_KEEPER, if the keeper is on a thread.
   [[nodiscard]] const std::string& address() const { return address_; }
 
@@ -32,20 +42,27 @@ class LaunchLog {
 
   /// Reads what others have entered.
   void refresh();
-  [[nodiscard]] const membership::History& history() const { return log_; }
+  [[nodiscard]] const membership::History& history() const { return *log_; }
   /// The newest, or null.
   [[nodiscard]] const membership::Job* job() const {
-    return log_.jobs().empty() ? nullptr : &log_.jobs().back();
+    return log_->jobs().empty() ? nullptr : &log_->jobs().back();
   }
   /// Whether the keeper or the user has retired the rank since `retire` was last called for it.
   [[nodiscard]] bool is_retired_by_others(Rank rank) const;
 
  private:
+  void use_log(const std::function<void(membership::Log&)>& step);
+  void end_ranks(membership::Entry::Kind kind, std::span<const Rank> ranks);
+
   std::shared_ptr<membership::Storage> storage_;
-  membership::Log log_{storage_};
+  std::shared_ptr<membership::Log> log_ = std::make_shared<membership::Log>(storage_);
+  bool is_in_folder_ = true;
+  bool is_given_up_ = false;
+  std::function<bool(Clock::duration)> is_still_wanted_;
   std::map<Rank, std::pair<const membership::Job*, std::uint64_t>> last_retirements_;
   std::string address_;
   std::optional<Process> process_;
+  std::future<void> keeper_end_;
   std::jthread thread_;
 };
 

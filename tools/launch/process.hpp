@@ -66,6 +66,8 @@ class Process {
   /// For a proxy whose work has ended. `wait_for` gives this from now on, but the child may go on.
   void regard_as_ended(const Exit& exit) { reported_ = exit; }
   [[nodiscard]] bool is_regarded_as_ended() const { return reported_.has_value(); }
+  /// The child then outlives this object.
+  void let_go() { exit_.emplace(); }
   /// How the child itself has ended, if it has.
   std::optional<Exit> own_exit();
 

@@ -52,7 +52,10 @@ void RankSet::launch(Rank rank, const Command& command) {
     // An ssh that lingers may carry other ranks' connections.
     if (slot.process->is_regarded_as_ended()) set_aside(rank);
     slot.process.reset();
-    for (const LabelledPipe& pipe : slot.pipes) pipe.seams->add(pipe.path);
+    for (const LabelledPipe& pipe : slot.pipes) {
+      pipe.seams->add(pipe.path);
+      pipe.farewell->forget_pulse();
+    }
   }
   if (std::exchange(slot.has_run, true)) slot.spec.environment.emplace("LANDFALL_RESTARTED", "1");
   const bool is_local = !slot.spec.remote_input;
@@ -135,6 +138,17 @@ std::size_t RankSet::held_bytes() const {
     for (const LabelledPipe& pipe : slot.pipes) sum += pipe.seams->held_bytes();
   }
   return sum;
+}
+
+void RankSet::send_pulse(Rank rank) {
+  Slot& slot = slots_.at(rank);
+  if (slot.remote_input.flush()) slot.remote_input.write(slot.pipes.at(0).farewell->own_pulse());
+}
+
+std::string RankSet::last_pulse_of(Rank rank) const {
+  std::string pulse;
+  for (const LabelledPipe& pipe : slots_.at(rank).pipes) pulse += pipe.farewell->last_pulse();
+  return pulse;
 }
 
 void RankSet::end_if_stopped(Rank rank) {

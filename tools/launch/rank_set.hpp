@@ -67,6 +67,10 @@ class RankSet {
   /// Of all ranks' output, what waits in memory for room to be printed.
   [[nodiscard]] std::size_t held_bytes() const;
 
+  /// Tells a remote rank's keeper that the launcher is still there.
+  void send_pulse(Rank rank);
+  /// The mark of the last one from the present process's host. Empty before the first.
+  [[nodiscard]] std::string last_pulse_of(Rank rank) const;
   /// Has a remote rank killed if its own host finds it stopped.
   void end_if_stopped(Rank rank);
   /// Has the keeper of a remote rank that has ended clean up, as it does when ssh exits.

@@ -1,15 +1,12 @@
 #include "launch/remote_job.hpp"
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <deque>
 #include <thread>
 
-#include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/directory/resolver.hpp"
 #include "bootstrap/environment.hpp"
 #include "bootstrap/rpc/interfaces.hpp"
@@ -18,6 +15,7 @@
 #include "launch/job_id.hpp"
 #include "launch/keeper.hpp"
 #include "launch/rank_set.hpp"
+#include "launch/remote_folder.hpp"
 #include "launch/supervisor.hpp"
 #include "launch/system.hpp"
 #include "membership/keeper_line.hpp"
@@ -87,15 +85,6 @@ std::optional<std::string> take_spare_for(HostSlot& slot, bool is_host_lost,
   return slot.host;
 }
 
-std::string as_hosts_file(std::span<const HostSlot> slots) {
-  std::string text;
-  for (const HostSlot& slot : slots) {
-    text += slot.host.find(':') == std::string::npos ? slot.host : '[' + slot.host + ']';
-    text += slot.port == 0 ? " slots=1\n" : fmt::format(":{} slots=1\n", slot.port);
-  }
-  return text;
-}
-
 /// The rank would refuse this too, but the others would then have to be ended.
 void check_loopback(std::span<const HostSlot> slots, const std::string& source) {
   const auto local = std::ranges::find_if(slots, [](const HostSlot& slot) {
@@ -129,11 +118,6 @@ std::string addresses_of(const std::string& host) {
   return text;
 }
 
-// The files of the job's folder. The last has the size, the keeper and the id, one to a line.
-constexpr const char* hosts_name = "hosts";
-constexpr const char* secret_name = "secret";
-constexpr const char* launch_name = "remote-launch";
-
 /// It is new even if the user gives one, or a second launch's restarts could enter this job.
 std::string id_of(const std::string& launch) {
   const std::string given = variable("LANDFALL_JOB_ID");
@@ -158,6 +142,20 @@ Command option_assignments(Environment environment, const std::string& launch) {
 
 const std::string& login_of(const HostSlot& slot) {
   return slot.login.empty() ? slot.host : slot.login;
+}
+
+Command from_afar(const RemoteJobSpec& spec, const HostSlot& slot, const Command& command) {
+  return wrapped(spec.remote_start, {login_of(slot), shell_line(command)});
+}
+
+/// The arguments must outlive the result.
+Hosts ways_to_hosts(const RemoteJobSpec& spec, const std::vector<HostSlot>& slots,
+                    const std::string& launch, Agents* agents) {
+  return {[&](Rank rank) { return from_afar(spec, slots[rank], keeper::await_end(launch, rank)); },
+          [&](Rank rank) { return from_afar(spec, slots[rank], keeper::probe(launch)); },
+          [&slots, agents](Rank rank) {
+            if (agents != nullptr) agents->disconnect(login_of(slots[rank]), keeper::longest_silence() / 2);
+          }};
 }
 
 /// Null if no host would gain by one.
@@ -192,18 +190,16 @@ std::unique_ptr<Agents> start_agents(const RemoteJobSpec& spec, std::vector<Host
 }  // namespace
 
 Command default_remote_start() {
-  // A host that has died never closes or takes a connection. This gives up after five peer
-  // timeouts.
-  const auto seconds = std::clamp<std::int64_t>(
-      std::chrono::ceil<std::chrono::seconds>(bootstrap::peer_timeout_from_environment()).count(),
-      6, 86'400);
+  // A host that has died never closes or takes a connection. Once ssh has connected, it must not
+  // give up before the launcher does, whose probe may double the time.
+  const auto seconds = keeper::longest_silence().count() / 5;
   return {"ssh",
           "-o",
           "BatchMode=yes",
           "-o",
           fmt::format("ServerAliveInterval={}", seconds),
           "-o",
-          "ServerAliveCountMax=4",
+          "ServerAliveCountMax=10",
           "-o",
           fmt::format("ConnectTimeout={}", 5 * seconds)};
 }
@@ -223,16 +219,13 @@ int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery) {
   const std::string launch = bootstrap::make_secret_text().substr(0, 16);
   raise_descriptor_limit();
   const Guardian guardian(spec.job_dir);
-  bootstrap::PrivateFolder folder(guardian.job_dir());
-  folder.claim();
-  folder.write(hosts_name, hosts);
-  folder.write(secret_name, secret);
-  LaunchLog log({.secret_file = guardian.job_dir() / secret_name, .job_id = id_of(launch)},
+  RemoteFolder folder(guardian.job_dir(), {slots.begin(), slots.begin() + size}, secret);
+  LaunchLog log({.secret_file = folder.secret_file(), .job_id = id_of(launch)},
                 {.port = spec.keeper_port,
                  .replacement_time = recovery.replacement_time(),
                  .is_launchers = true,
                  .min_ranks = recovery.min_ranks});
-  folder.write(launch_name, fmt::format("{}\n{}\n{}", size, log.address(), id_of(launch)));
+  folder.name_job(log.address(), id_of(launch));
 
   Environment environment = spec.environment;
   // Without a recovery the log only makes errors prompt, so ranks need not be able to call here.
@@ -245,15 +238,12 @@ int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery) {
   decltype(RankSpec::starter) starter;
   if (agents) starter = std::bind_front(&Agents::start, agents.get());
   RankSet ranks(size, Output::labelled, guardian, keeper::farewell(launch));
-  const auto from_afar = [&](Rank rank, const Command& command) {
-    return wrapped(spec.remote_start, {login_of(slots[rank]), shell_line(command)});
-  };
   const auto on_host = [&](Rank rank, const Command& variables) {
     const Command place{fmt::format("LANDFALL_RANK={}", rank),
                         fmt::format("LANDFALL_SIZE={}", size)};
     const Command kept =
         keeper::with_farewell(keeper::around(spec.command), launch, ranks.restarts_of(rank));
-    return from_afar(rank, wrapped(wrapped(variables, place), kept));
+    return from_afar(spec, slots[rank], wrapped(wrapped(variables, place), kept));
   };
   const auto again_on_host = [&](Rank rank) {
     return on_host(rank, wrapped(with_options, {"LANDFALL_RESTARTED=1"}));
@@ -274,22 +264,9 @@ int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery) {
        .must_be_joined = must_be_joined(size, spec.environment),
        .location = {{"LANDFALL_JOB_DIR", guardian.job_dir()}, {"LANDFALL_HOSTS", ""}},
        .log = &log,
-       .await_end = [&](Rank rank) { return from_afar(rank, keeper::await_end(launch, rank)); },
+       .hosts = ways_to_hosts(spec, slots, launch, agents.get()),
+       .on_roster = [&](const membership::Roster& roster) { folder.follow(roster, slots); },
        .move_to_spare = move_to_spare});
-}
-
-void find_remote_job(Options& job) {
-  const std::filesystem::path folder = job.job_dir;
-  const auto text = bootstrap::PrivateFolder(folder).read(launch_name);
-  if (!text) return;
-  const std::vector<std::string> lines = absl::StrSplit(*text, absl::MaxSplits('\n', 2));
-  if (lines.size() != 3 || !absl::SimpleAtoi(lines[0], &job.size))
-    throw std::runtime_error((folder / launch_name).string() + " is damaged");
-  job.keeper = lines[1];
-  job.job_id = lines[2];
-  job.hosts_file = folder / hosts_name;
-  job.secret_file = folder / secret_name;
-  job.job_dir.clear();
 }
 
 }  // namespace landfall::launch

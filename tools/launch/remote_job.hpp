@@ -34,7 +34,4 @@ Command default_remote_start();
 /// LANDFALL_* variables. The secret is that of LANDFALL_SECRET_FILE, or else a new one.
 int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery);
 
-/// If `job.job_dir` is that of a job on other hosts, sets the options that lead to those.
-void find_remote_job(Options& job);
-
 }  // namespace landfall::launch

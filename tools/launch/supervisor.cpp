@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "bootstrap/environment.hpp"
 #include "launch/end_watch.hpp"
 #include "launch/job_status.hpp"
 #include "launch/signal_queue.hpp"
@@ -28,6 +29,9 @@ constexpr auto time_to_abort = 1s;
 /// The connection to a rank that has been killed ends once it has brought nothing for so long.
 constexpr auto time_for_output = 1s;
 constexpr auto log_period = 100ms;
+/// A job that is ending waits so long for a job folder that does not answer.
+constexpr auto time_for_the_log = 3s;
+constexpr auto stop_period = 1s;
 /// The ranks that fail after these most likely do so because of them.
 constexpr unsigned failures_named = 8;
 
@@ -38,11 +42,18 @@ class Supervisor {
         start_(supervision.start),
         log_(supervision.log),
         move_to_spare_(supervision.move_to_spare),
+        on_roster_(supervision.on_roster),
         recovery_(supervision.recovery),
         demands_{recovery_.min_ranks, supervision.must_be_joined},
         restarts_(recovery_.restarts) {
     if (restarts_ > 0) surveyor_.emplace(ranks, supervision.location);
-    if (supervision.await_end) end_watch_.emplace(ranks, supervision.await_end);
+    if (supervision.hosts) end_watch_.emplace(ranks, *supervision.hosts);
+    if (log_ != nullptr) log_->while_waiting(std::bind_front(&Supervisor::wait_for_log, this));
+  }
+  Supervisor(const Supervisor&) = delete;
+  Supervisor& operator=(const Supervisor&) = delete;
+  ~Supervisor() {
+    if (log_ != nullptr) log_->while_waiting({});
   }
 
   int run() {
@@ -50,6 +61,7 @@ class Supervisor {
     for (collect_exits(); !live_.empty(); collect_exits()) {
       if (phase_ == Phase::reporting && only_stopped_ranks_remain()) escalate();
       if (surveyor_) end_hung_ranks();
+      if (phase_ == Phase::running) end_stopped_leftovers();
       std::optional<Clock::time_point> wake_at = surveyor_ ? surveyor_->next_due() : deadline_;
       if (end_watch_) {
         wake_at =
@@ -84,11 +96,13 @@ class Supervisor {
 
   /// False if a signal has ended the job first.
   bool start_ranks() {
+    Clock::time_point next_pulse;
     for (Rank rank = 0; rank < ranks_.size(); ++rank) {
       for (const int number : signals_.take(Clock::now())) handle_signal(number);
       if (interrupted_by_ != 0) return false;
       start_(rank);
       live_.insert(rank);
+      if (end_watch_ && Clock::now() >= next_pulse) next_pulse = end_watch_->look_after(live_);
     }
     return true;
   }
@@ -149,6 +163,43 @@ class Supervisor {
     }
   }
 
+  /// Nobody is left to lose such ranks. Looks are counted, in case the whole job was stopped.
+  void end_stopped_leftovers() {
+    if (live_.size() + left_out_.size() == ranks_.size() || Clock::now() < next_look_for_stops_)
+      return;
+    next_look_for_stops_ = Clock::now() + stop_period;
+    const auto groups = end_watch_ ? std::set<pid_t>() : groups_with_a_stopped_process();
+    const bool are_all_stopped = std::ranges::all_of(live_, [&](Rank rank) {
+      return end_watch_ ? end_watch_->is_stopped(rank)
+                        : groups.contains(ranks_.process(rank).pid());
+    });
+    stopped_for_ = are_all_stopped ? stopped_for_ + stop_period : Clock::duration{};
+    // A host's word may be a few seconds old.
+    if (!are_all_stopped || stopped_for_ <= bootstrap::peer_timeout_from_environment() + 3s) return;
+    stopped_for_ = {};
+    say("only stopped ranks are left; ending them");
+    for (const Rank rank : live_)
+      end_watch_ ? ranks_.end_if_stopped(rank) : ranks_.process(rank).signal(SIGKILL);
+  }
+
+  /// Signals and deadlines are seen to meanwhile. Only a recovery, and the proof of one, need the
+  /// log.
+  bool wait_for_log(Clock::duration waited) {
+    for (const int number : signals_.take(Clock::now())) handle_signal(number);
+    if (deadline_ && Clock::now() >= *deadline_) escalate();
+    if (waited < time_for_the_log) return true;
+    if (waited == time_for_the_log) say("the job folder does not answer");
+    bool have_all_ended = true;
+    bool has_one_failed =
+        std::ranges::any_of(endings_, [](const Ending& end) { return !end.exit.ok(); });
+    for (const Rank rank : live_) {
+      const std::optional<Exit> exit = ranks_.process(rank).wait_for(0ms);
+      have_all_ended = have_all_ended && exit;
+      has_one_failed = has_one_failed || (exit && !exit->ok());
+    }
+    return phase_ == Phase::running && (has_one_failed ? recovery_.is_on() : !have_all_ended);
+  }
+
   [[nodiscard]] const membership::History& history() const {
     static const membership::History none;
     return log_ != nullptr ? log_->history() : none;
@@ -185,7 +236,11 @@ class Supervisor {
       enter_in_log(ended);
     }
     for (const Ending& end : ended) handle_exit(end);
-    if (log_ != nullptr && log_->job() != nullptr && phase_ == Phase::running) end_latecomers();
+    if (log_ == nullptr || log_->job() == nullptr || phase_ != Phase::running) return;
+    const std::pair roster(log_->job(), log_->job()->changes());
+    if (on_roster_ && std::exchange(told_roster_, roster) != roster && !live_.empty())
+      on_roster_(log_->job()->roster());
+    end_latecomers();
   }
 
   /// Whether the rank's process has not entered the log, and a view has begun without it.
@@ -314,7 +369,8 @@ class Supervisor {
       return Remedy::left_out;
     }
     // A restart on a host that is lost would only fail again, so it is the last resort.
-    const bool is_host_lost = ranks_.is_remote(end.rank) && end.cause != Cause::exit;
+    const bool is_host_lost = end_watch_ && end.cause != Cause::exit &&
+                              (end.cause != Cause::retired || !end_watch_->is_stopped(end.rank));
     if ((!is_host_lost && restart(end)) || move(end, is_host_lost)) return Remedy::restarted;
     if (go_on_without(end)) return Remedy::left_out;
     return is_host_lost && restart(end) ? Remedy::restarted : Remedy::none;
@@ -403,6 +459,8 @@ class Supervisor {
   std::function<void(Rank)> start_;
   LaunchLog* log_;
   std::function<std::optional<std::string>(Rank, bool)> move_to_spare_;
+  std::function<void(const membership::Roster&)> on_roster_;
+  std::pair<const membership::Job*, std::uint64_t> told_roster_;
   Recovery recovery_;
   Demands demands_;
   unsigned restarts_;
@@ -413,6 +471,8 @@ class Supervisor {
   std::vector<Ending> endings_;
   Phase phase_ = Phase::running;
   std::optional<Clock::time_point> deadline_;
+  Clock::time_point next_look_for_stops_;
+  Clock::duration stopped_for_{};
   int interrupted_by_ = 0;
   unsigned failures_ = 0;
   int exit_code_ = 0;

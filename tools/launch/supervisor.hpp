@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "launch/end_watch.hpp"
 #include "launch/launch_log.hpp"
 #include "launch/rank_set.hpp"
 #include "launch/recovery.hpp"
@@ -17,8 +18,9 @@ struct Supervision {
   Environment location{};
   /// Where the ends of ranks are entered, if anywhere. A recovery needs one.
   LaunchLog* log = nullptr;
-  /// For ranks on other hosts: see `EndWatch`.
-  std::function<Command(Rank)> await_end{};
+  std::optional<Hosts> hosts{};  ///< For ranks on other hosts.
+  /// Called when the newest stage's ranks have changed.
+  std::function<void(const membership::Roster&)> on_roster{};
   /// Has the rank's next process start on a spare host, and names that. Empty if none is left.
   std::function<std::optional<std::string>(Rank, bool is_host_lost)> move_to_spare{};
 };

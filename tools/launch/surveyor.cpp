@@ -51,7 +51,8 @@ std::chrono::milliseconds longest_peer_timeout_in(const Json& reports) {
   return longest > 0ms ? longest : bootstrap::peer_timeout_from_environment();
 }
 
-/// The process groups in which a signal has stopped some process, as one under a rank's script.
+}  // namespace
+
 std::set<pid_t> groups_with_a_stopped_process() {
   std::set<pid_t> groups;
   std::error_code error;
@@ -69,8 +70,6 @@ std::set<pid_t> groups_with_a_stopped_process() {
   }
   return groups;
 }
-
-}  // namespace
 
 Surveyor::Surveyor(const RankSet& ranks, Environment location)
     : ranks_(ranks),

@@ -10,6 +10,9 @@
 
 namespace landfall::launch {
 
+/// The process groups in which a signal has stopped some process, as one under a rank's script.
+std::set<pid_t> groups_with_a_stopped_process();
+
 /// Finds the ranks that hang, by running `landfall status` on the job every so often. That is a
 /// process of its own since it may have to enter the ranks' network, and waits for silent ranks.
 ///

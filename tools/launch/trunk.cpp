@@ -125,12 +125,15 @@ void Trunk::work(const Readiness& readiness, const Handler& handle) {
   write_some(output_, unsent_);
 }
 
+void Trunk::end() {
+  input_ = {};
+  sources_.clear();
+  for (auto& [stream, sink] : sinks_) sink.has_ended = true;
+}
+
 void Trunk::receive(const Handler& handle) {
-  if (read_some(input_, window_bytes, received_) == 0) {
-    input_ = {};
-    sources_.clear();
-    for (auto& [stream, sink] : sinks_) sink.has_ended = true;
-  }
+  heard_at_ = std::chrono::steady_clock::now();
+  if (read_some(input_, window_bytes, received_) == 0) end();
   std::string_view rest = received_;
   if (!is_greeted_) {
     const std::size_t at = rest.find(greeting);

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -73,7 +74,11 @@ class Trunk {
   /// Moves the streams on, and gives the other messages to `handle`.
   void work(const Readiness& readiness, const Handler& handle);
 
+  /// As if the other end had closed.
+  void end();
+
   [[nodiscard]] bool is_greeted() const { return is_greeted_; }
+  [[nodiscard]] std::chrono::steady_clock::time_point heard_at() const { return heard_at_; }
   /// Its sinks then pass on what they have, and end.
   [[nodiscard]] bool has_ended() const { return !input_; }
 
@@ -102,6 +107,7 @@ class Trunk {
   os::Descriptor input_;
   os::Descriptor output_;
   bool is_greeted_;
+  std::chrono::steady_clock::time_point heard_at_ = std::chrono::steady_clock::now();
   std::string received_;
   std::string unsent_;
   std::map<Stream, Source> sources_;

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A job with a hosts file runs twice under mpirun, which has the same process id both times, as in a
 # container. Both runs must succeed. CONTROL: the process ids differ.
-# Known issue: the second run exits with .*: program: the job id .*has been
 source "$(dirname "$0")/lib.sh"
 command -v mpirun >/dev/null || broken "mpirun is missing"
 build program

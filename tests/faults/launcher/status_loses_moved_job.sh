@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Both hosts of a job are lost, one after the other, and their ranks move to the spare host.
 # `landfall status` must still find the job by its folder. CONTROL: only one host is lost.
-# Known issue: of a running job: landfall: no rank answers: the job has ended, or is
 source "$(dirname "$0")/lib.sh"
 build program
 make_hosts 3

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Two jobs share hosts and a secret file. The first has the default ports, so the second is given others.
 # `landfall status` on the second's folder must not show the first. CONTROL: each has its own secret.
-# Known issue: status of the second job exits with .*and lists the first job.*s
 source "$(dirname "$0")/lib.sh"
 build program
 echo '127.0.0.1 slots=2' >hosts

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A job is started by `run --hosts --job-dir` with LANDFALL_PORTS. In another terminal, `landfall status`
 # must find it by its folder alone. CONTROL: the job has the default ports.
-# Known issue: of a running job: landfall: no rank answers: the job has ended, or is
 source "$(dirname "$0")/lib.sh"
 build program
 echo '127.0.0.1 slots=2' >hosts

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # The ranks of `run --hosts --restart` get their ports by `-- env LANDFALL_PORTS=...`. Rank 1 is stopped,
 # and must be replaced a few seconds after rank 0 has lost it. CONTROL: the launcher has that variable too.
-# Known issue: s after a survivor lost the stopped rank, it has not been replaced
 source "$(dirname "$0")/lib.sh"
 build program
 echo '127.0.0.1 slots=3' >hosts

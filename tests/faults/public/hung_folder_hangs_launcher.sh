@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # O3, O4. The job folder's file server stops. Then rank 1 is killed, and 15 s later the launcher gets
 # SIGTERM. It must have ended rank 0 within 15 s of that. CONTROL=1: the server goes on.
-# Known issue: s after rank .*was killed, and .*s after SIGTERM, rank .*still ran,
 source "$(dirname "$0")/lib.sh"
 build program
 file_server shared

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # The launcher's host loses power. 45 s later, a new job on the same hosts must resume from the folder.
-# Known issue: ranks of the first job still ran; for the second the launcher gave
 source "$(dirname "$0")/lib.sh"
 on_hosts <<'END'
 make_hosts()

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # The launcher's host is cut off for 20 s, where running.md gives it 30 s. No rank may fail.
-# Known issue: the launcher gave .*; it said .*rank .*exited with code .*; moving it
 source "$(dirname "$0")/lib.sh"
 on_hosts <<'END'
 make_hosts()

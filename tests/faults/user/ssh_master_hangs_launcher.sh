@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # ssh shares a connection that the user opened earlier, and that host loses power after the final commit. The launcher must end.
-# Known issue: the launcher gave None ; it said
 source "$(dirname "$0")/lib.sh"
 on_hosts <<'END'
 make_hosts()
