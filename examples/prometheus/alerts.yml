@@ -4,10 +4,11 @@ groups:
   - name: landfall
     rules:
       # A retired rank stays lost for good, so the alert is for a rise, and ends by itself.
+      # A new series has risen from 0.
       - alert: LandfallRankLost
         expr: >
-          max by (job) (landfall_peers{state="lost"}
-          - min_over_time(landfall_peers{state="lost"}[15m])) > 0
+          max by (job) (landfall_peers{state="lost"} > min_over_time(landfall_peers{state="lost"}[15m])
+          or (landfall_peers{state="lost"} > 0 unless landfall_peers{state="lost"} offset 15m))
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -16,8 +17,8 @@ groups:
       - alert: LandfallJobStuck
         expr: >
           sum by (job) (landfall_pending_operations) > 0
-          and sum by (job) (increase(landfall_messages_received_total[10m])) == 0
-        for: 5m
+          and sum by (job) (increase(landfall_messages_received_total[2m])) == 0
+        for: 15m
         labels: {severity: critical}
         annotations:
           summary: Operations are pending, but no message arrives. Run landfall status.
@@ -28,8 +29,13 @@ groups:
         annotations:
           summary: Rank {{ $labels.rank }} repairs corrupt frames, which points to faulty hardware.
 
+      # A refusal is counted once, however long its sender then waits for the budget to drain.
       - alert: LandfallEarlyBudgetFull
-        expr: sum by (job, rank) (increase(landfall_refusals_total[2m])) > 0
+        expr: >
+          sum by (job, rank) (increase(landfall_refusals_total[2m])) > 0
+          or (sum by (job, rank) (landfall_refusals_total) > 0
+          and max by (job, rank) (landfall_early_bytes)
+          > max by (job, rank) (landfall_early_budget_bytes) / 2)
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -4,6 +4,9 @@
 trace or report. With a named stage, one rank or the Slurm recipe it was restarted, and the job
 exited with 0.
 
+A second such test found the same through local ranks of `replay`, and under `--min-ranks` between two
+stages (operator 2 and 5).
+
 **Cause.** The restart exits with 0 from inside `join`, and only the last exit counted. `replay` did
 not check the write of its report before it deleted its checkpoints.
 

@@ -263,6 +263,16 @@ TEST_F(RunCommand, NeverRemovesAJobFolderThatItDidNotMake) {
   expect_nothing_left();
 }
 
+TEST_F(RunCommand, LeavesCheckpointsInItsJobFolderForTheNextJob) {
+  const auto in_the_folder = [&](const std::string& script) {
+    return run(ranks_of(1, R"(cd "$LANDFALL_JOB_DIR" && touch own && )" + script,
+                        {"--job-dir", file("job")}));
+  };
+  EXPECT_EQ(in_the_folder("mkdir -p saves/checkpoint-1 && touch saves/checkpoint-1/seal"), 0);
+  EXPECT_EQ(in_the_folder("rm saves/checkpoint-1/seal && rmdir saves/checkpoint-1"), 0) << errors();
+  EXPECT_FALSE(exists(file("job")));
+}
+
 TEST_F(RunCommand, RefusesTheStillEmptyFolderOfAnotherJob) {
   start(ranks_of(1, lingering_rank, {"--job-dir", file("job")}));
   ASSERT_TRUE(await_lines(1));

@@ -27,7 +27,8 @@ class Silence : public RunOnHosts, public testing::WithParamInterface<bool> {
         carry(far.stdout.fileno(), 1, "cut-up")
         errors.join()
         os._exit(far.wait()))";
-    std::ofstream(file("remote")) << R"(case $2 in *landfall-is-there*) [ -e "$WORK/healed" ] || exit 255;; esac
+    std::ofstream(file("remote"))
+        << R"(case $2 in *landfall-is-there*) [ -e "$WORK/healed" ] || exit 255;; esac
         exec python3 "$WORK/link.py" "$2")";
   }
 

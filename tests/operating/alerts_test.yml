@@ -59,3 +59,28 @@ tests:
           - exp_labels: {job: j, rank: 3, severity: warning}
             exp_annotations:
               summary: The progress threads of rank 3 often wait for a core.
+
+  - name: A new job whose faults came before its first scrape
+    interval: 1m
+    input_series:
+      - {series: 'landfall_peers{state="lost",job="j",rank="3"}', values: 1+0x20}
+      - {series: 'landfall_pending_operations{job="j",rank="3"}', values: 9+0x20}
+      - {series: 'landfall_messages_received_total{job="j",rank="3"}', values: 0+0x20}
+      - {series: 'landfall_refusals_total{job="j",rank="3"}', values: 1+0x20}
+      - {series: 'landfall_early_bytes{job="j",rank="3"}', values: 90+0x20}
+      - {series: 'landfall_early_budget_bytes{job="j",rank="3"}', values: 100+0x20}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: LandfallRankLost
+        exp_alerts:
+          - exp_labels: {job: j, severity: critical}
+            exp_annotations:
+              summary: A rank has been lost and not readmitted. Run landfall status.
+      - {eval_time: 20m, alertname: LandfallRankLost}
+      - {eval_time: 14m, alertname: LandfallJobStuck}
+      - eval_time: 11m
+        alertname: LandfallEarlyBudgetFull
+        exp_alerts:
+          - exp_labels: {job: j, rank: 3, severity: warning}
+            exp_annotations:
+              summary: Rank 3 keeps refusing messages that come before their receives.

@@ -116,6 +116,11 @@ TEST(Readings, MustBeAFewStepsApartIfRanksWait) {
   EXPECT_TRUE(covers(200, 0));
 }
 
+TEST(Readings, WithinOneRanksTurnCoverNoStep) {
+  EXPECT_FALSE(covers_steps(
+      {{}, {}}, {{.activity = {.samples = 200, .waiting = 200}}, {.activity = {.samples = 200}}}));
+}
+
 TEST(Readings, OfTwoProcessesAreNotSubtracted) {
   const auto reading = [](std::uint64_t incarnation, std::uint64_t samples) {
     return std::vector<Reading>{

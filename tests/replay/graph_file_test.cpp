@@ -184,6 +184,16 @@ TEST(GraphFile, ACommaThatCannotGroupThousandsPartsTwoFields) {
   EXPECT_EQ(graph_of("0,0,1,1,\n1,0,5,64,0,\n"), graph_of("000,0,1,1,\n001,0,5,64,000\n"));
 }
 
+TEST(GraphFile, ATotalAboveARemarkAndARowBetweenDittoMarksAreRefused) {
+  const std::string start = "task,rank,work_us,bytes,inputs,owner,note\n0,0,1,8,,a,\n1,0,1,8,,b,";
+  for (const std::string below : {"# the end", "```", "#3,0,1,1,"}) {
+    EXPECT_THAT([&] { parse_graph(fmt::format("{}\n2,0,2,16,,Total\n{}", start, below)); },
+                ThrowsMessage<std::invalid_argument>(HasSubstr("line 4: this is the total")));
+  }
+  EXPECT_THAT([&] { parse_graph(start + "\"\n2,0,1,8,,\",\n3,0,1,8,,c,"); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("line 4, which looks like a row")));
+}
+
 TEST(GraphFile, ATaskThatOnlyResemblesATotalIsRead) {
   const std::string start = "task,rank,work_us,bytes,inputs,name\n0,0,1,8,,a\n1,0,1,8,0,b\n";
   EXPECT_EQ(parse_graph(start + "2,0,2,16,1,sum_traces").size(), 3);

@@ -28,7 +28,10 @@ constexpr std::size_t most_held_bytes = 256 << 20;
 }  // namespace
 
 EndWatch::EndWatch(RankSet& ranks, Hosts hosts)
-    : ranks_(ranks), hosts_(std::move(hosts)), longest_silence_(keeper::longest_silence()), next_look_(Clock::now() + period) {}
+    : ranks_(ranks),
+      hosts_(std::move(hosts)),
+      longest_silence_(keeper::longest_silence()),
+      next_look_(Clock::now() + period) {}
 
 Clock::time_point EndWatch::look_after(const std::set<Rank>& live) {
   std::erase_if(watches_, [&](const auto& entry) {

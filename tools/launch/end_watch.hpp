@@ -16,9 +16,10 @@ namespace landfall::launch {
 
 /// How to reach the host of a rank.
 struct Hosts {
-  std::function<Command(Rank)> await_end;  ///< Gives the command that runs `keeper::await_end` there.
-  std::function<Command(Rank)> probe;      ///< The same for `keeper::probe`.
-  std::function<void(Rank)> disconnect;    ///< Gives up any connection that it shares with others.
+  std::function<Command(Rank)>
+      await_end;                         ///< Gives the command that runs `keeper::await_end` there.
+  std::function<Command(Rank)> probe;    ///< The same for `keeper::probe`.
+  std::function<void(Rank)> disconnect;  ///< Gives up any connection that it shares with others.
 };
 
 /// Finds remote ranks that have ended although their ssh has not, or whose hosts have fallen

@@ -14,18 +14,41 @@ namespace {
 namespace fs = std::filesystem;
 
 // Reads "+ GROUP" and "- GROUP" until the launcher is gone. The second rm is for a file that a
-// dying rank made during the first.
+// dying rank made during the first. It waits inside the job folder, since that path may lead to
+// another job's by then.
 constexpr const char* clean_up = R"(
 trap '' HUP INT QUIT TERM
+[ -z "$2" ] || cd "$2" || set -- "$1"
 groups=$(awk '$1 == "+" { live[$2] } $1 == "-" { delete live[$2] }
               END { for (group in live) print "-" group }')
 [ -z "$groups" ] || kill -s KILL -- $groups
-rm -rf -- "$@" || { sleep 1; rm -rf -- "$@"; }
+remove() {
+  [ -z "$2" ] || {
+    find . -name 'checkpoint-*' -prune -o ! -type d -exec rm -f {} +
+    find . -mindepth 1 -type d ! -path '*/checkpoint-*' -empty -delete
+  }
+  rm -rf -- "$1" && { [ ! "$2" -ef . ] || rmdir -- "$2"; }
+}
+remove "$@" || { sleep 1; remove "$@"; }
 )";
 
-/// Returns false if the folder was there already.
+/// That is what an earlier launcher leaves of its folder.
+bool holds_only_checkpoints(const fs::path& folder) {
+  bool has_one = false;
+  for (fs::recursive_directory_iterator entry(folder), end; entry != end; ++entry) {
+    if (entry->path().filename().string().starts_with("checkpoint-")) {
+      has_one = true;
+      entry.disable_recursion_pending();
+    } else if (!is_directory(entry->symlink_status())) {
+      return false;
+    }
+  }
+  return has_one;
+}
+
+/// Returns false if the folder is the user's.
 bool make_job_dir(const fs::path& folder) {
-  if (fs::is_directory(folder)) return false;
+  if (fs::is_directory(folder)) return holds_only_checkpoints(folder);
   const std::string action = "make the job folder " + folder.string();
   checked(::mkdir(folder.c_str(), S_IRWXU), action.c_str());
   return true;
@@ -39,7 +62,7 @@ os::Descriptor claim_job_dir(const fs::path& folder) {
     throw std::invalid_argument(
         fmt::format("the job folder {} {}: name a new one", folder.string(), why));
   };
-  if (!fs::is_empty(folder)) refuse("is not empty");
+  if (!fs::is_empty(folder) && !holds_only_checkpoints(folder)) refuse("is not empty");
   if (::flock(claim.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
     refuse("is in use by another job");
   return claim;
@@ -63,7 +86,7 @@ Guardian::Guardian(const fs::path& job_dir)
       job_dir_(job_dir.empty() ? scratch_ / "job" : fs::absolute(job_dir)) {
   try {
     Command command{"/bin/sh", "-c", clean_up, "landfall-guardian", scratch_};
-    if (make_job_dir(job_dir_)) command.push_back(job_dir_);
+    if (make_job_dir(job_dir_) && !job_dir.empty()) command.push_back(job_dir_);
     claim_ = claim_job_dir(job_dir_);
     process_.emplace(ProcessSpec{.command = command,
                                  .environment = {{"PATH", "/usr/bin:/bin"}},

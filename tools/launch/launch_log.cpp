@@ -1,6 +1,7 @@
 #include "launch/launch_log.hpp"
 
 #include "bootstrap/background.hpp"
+#include "launch/system.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -8,12 +9,20 @@ namespace {
 constexpr std::chrono::milliseconds wait_period{50};
 constexpr std::chrono::seconds time_for_the_keeper{5};
 
-void keep(const std::stop_token& stop, std::unique_ptr<membership::Keeper> keeper) noexcept {
+/// The user may have removed the folder of a suspended job, and started another there.
+bool has_lost_its_folder(const Options& launch) {
+  if (!membership::uses_folder(launch) || launch.job_id.empty()) return false;
+  const std::string owner = contents_of(launch.job_dir + "/id");
+  return !owner.empty() && owner != launch.job_id;
+}
+
+void keep(const std::stop_token& stop, const Options& launch,
+          std::unique_ptr<membership::Keeper> keeper) noexcept {
   while (!stop.stop_requested()) {
     try {
-      keeper->take_turn();
+      has_lost_its_folder(launch) ? std::this_thread::sleep_for(wait_period) : keeper->take_turn();
     } catch (const Exception&) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(50));
+      std::this_thread::sleep_for(wait_period);
     }
   }
 }
@@ -21,31 +30,32 @@ void keep(const std::stop_token& stop, std::unique_ptr<membership::Keeper> keepe
 }  // namespace
 
 LaunchLog::LaunchLog(const Options& launch, const membership::KeeperSettings& settings)
-    : storage_(membership::storage_for_keeper(launch)),
-      is_in_folder_(membership::uses_folder(launch)) {
+    : storage_(membership::storage_for_keeper(launch)), launch_(launch) {
   auto keeper = std::make_unique<membership::Keeper>(launch, storage_, settings);
   address_ = keeper->address();
   std::packaged_task<void(const std::stop_token&)> task(
-      [keeper = std::move(keeper)](const std::stop_token& stop) mutable {
-        keep(stop, std::move(keeper));
+      [launch, keeper = std::move(keeper)](const std::stop_token& stop) mutable {
+        keep(stop, launch, std::move(keeper));
       });
   keeper_end_ = task.get_future();
   thread_ = std::jthread(std::move(task));
 }
 
-LaunchLog::LaunchLog(const std::string& job_dir, const ProcessSpec& keeper)
-    : storage_(membership::storage_in_folder(job_dir)), process_(keeper) {}
+LaunchLog::LaunchLog(const Options& launch, const ProcessSpec& keeper)
+    : storage_(membership::storage_in_folder(launch.job_dir)), launch_(launch), process_(keeper) {}
 
 LaunchLog::~LaunchLog() {
-  if (!thread_.request_stop() || !is_in_folder_) return;
+  if (!thread_.request_stop() || !membership::uses_folder(launch_)) return;
   if (keeper_end_.wait_for(time_for_the_keeper) != std::future_status::ready) thread_.detach();
 }
 
 void LaunchLog::use_log(const std::function<void(membership::Log&)>& step) try {
   if (is_given_up_) return;
-  if (!is_in_folder_ || !is_still_wanted_) return step(*log_);
+  if (!membership::uses_folder(launch_) || !is_still_wanted_) return step(*log_);
   auto done =
-      bootstrap::in_background("use the log", wait_period, [log = log_, step] { step(*log); });
+      bootstrap::in_background("use the log", wait_period, [log = log_, launch = launch_, step] {
+        if (!has_lost_its_folder(launch)) step(*log);
+      });
   for (auto waited = wait_period; done.wait_for(wait_period) != std::future_status::ready;) {
     if (is_still_wanted_(waited += wait_period)) continue;
     is_given_up_ = true;

@@ -20,7 +20,7 @@ class LaunchLog {
   /// With a keeper on a thread. The arguments are as for `membership::Keeper`.
   explicit LaunchLog(const Options& launch, const membership::KeeperSettings& settings = {});
   /// With `landfall keeper` as a process, since no thread can enter ranks' own networks.
-  LaunchLog(const std::string& job_dir, const ProcessSpec& keeper);
+  LaunchLog(const Options& launch, const ProcessSpec& keeper);
 
   ~LaunchLog();
 
@@ -56,7 +56,7 @@ class LaunchLog {
 
   std::shared_ptr<membership::Storage> storage_;
   std::shared_ptr<membership::Log> log_ = std::make_shared<membership::Log>(storage_);
-  bool is_in_folder_ = true;
+  Options launch_;
   bool is_given_up_ = false;
   std::function<bool(Clock::duration)> is_still_wanted_;
   std::map<Rank, std::pair<const membership::Job*, std::uint64_t>> last_retirements_;

@@ -95,6 +95,7 @@ void LocalJob::start_keeper(const std::string& landfall_command, const Recovery&
   if (!state_->star) {
     state_->log.emplace(Options{.job_dir = job_dir(),
                                 .secret_file = variable("LANDFALL_SECRET_FILE"),
+                                .job_id = state_->id,
                                 .interface = interface()},
                         membership::KeeperSettings{.replacement_time = recovery.replacement_time(),
                                                    .is_launchers = true,
@@ -102,7 +103,7 @@ void LocalJob::start_keeper(const std::string& landfall_command, const Recovery&
     return;
   }
   state_->log.emplace(
-      job_dir(),
+      Options{.job_dir = job_dir(), .job_id = state_->id},
       ProcessSpec{.command = on_switch(
                       {"/bin/sh", "-c", outlive_warnings, "landfall", landfall_command, "keeper",
                        job_dir(), "--ignore-crashes", "--of-launcher",

@@ -154,7 +154,8 @@ Hosts ways_to_hosts(const RemoteJobSpec& spec, const std::vector<HostSlot>& slot
   return {[&](Rank rank) { return from_afar(spec, slots[rank], keeper::await_end(launch, rank)); },
           [&](Rank rank) { return from_afar(spec, slots[rank], keeper::probe(launch)); },
           [&slots, agents](Rank rank) {
-            if (agents != nullptr) agents->disconnect(login_of(slots[rank]), keeper::longest_silence() / 2);
+            if (agents != nullptr)
+              agents->disconnect(login_of(slots[rank]), keeper::longest_silence() / 2);
           }};
 }
 
@@ -258,15 +259,14 @@ int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery) {
     return take_spare_for(slots[rank], is_host_lost, spares);
   };
   return supervise(
-      ranks,
-      {.start = start,
-       .recovery = recovery,
-       .must_be_joined = must_be_joined(size, spec.environment),
-       .location = {{"LANDFALL_JOB_DIR", guardian.job_dir()}, {"LANDFALL_HOSTS", ""}},
-       .log = &log,
-       .hosts = ways_to_hosts(spec, slots, launch, agents.get()),
-       .on_roster = [&](const membership::Roster& roster) { folder.follow(roster, slots); },
-       .move_to_spare = move_to_spare});
+      ranks, {.start = start,
+              .recovery = recovery,
+              .must_be_joined = must_be_joined(size, spec.environment),
+              .location = {{"LANDFALL_JOB_DIR", guardian.job_dir()}, {"LANDFALL_HOSTS", ""}},
+              .log = &log,
+              .hosts = ways_to_hosts(spec, slots, launch, agents.get()),
+              .on_roster = [&](const membership::Roster& roster) { folder.follow(roster, slots); },
+              .move_to_spare = move_to_spare});
 }
 
 }  // namespace landfall::launch

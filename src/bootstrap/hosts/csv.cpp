@@ -86,15 +86,21 @@ bool CsvReader::next() {
 std::optional<std::string> CsvReader::quote_problem(
     const std::function<bool(const CsvReader&)>& is_data) const {
   if (has_unclosed_quote_) return "a double quote is not closed";
-  // To reach its own column in the next row, a field would have to pass a whole row's separators.
-  if (separators_in_long_fields_ == 0 || separators_in_long_fields_ + 1 < width_) {
-    return std::nullopt;
-  }
+  if (separators_in_long_fields_ == 0) return std::nullopt;
+  // To reach its own column in the next row, a field has to pass a whole row's separators.
+  const bool spans_a_row = separators_in_long_fields_ + 1 >= width_;
+  const auto is_a_row = [&](std::string_view line, std::size_t least_width) {
+    CsvReader alone(line, separator_);
+    return alone.next() && alone.width() >= least_width && is_data(alone);
+  };
   for (std::size_t end = row_.find_first_of(line_ends); end != std::string_view::npos;) {
     const std::size_t begin = end + 1;
     end = row_.find_first_of(line_ends, begin);
-    CsvReader alone(row_.substr(begin, end - begin), separator_);
-    if (alone.next() && alone.width() > 1 && is_data(alone)) {
+    const std::string_view line = row_.substr(begin, end - begin);
+    // Otherwise only what the field takes in counts, since its own row goes on after the quote.
+    // A note may well have one comma, but not just before its closing quote.
+    const std::string_view inside = line.substr(0, line.find('"'));
+    if (spans_a_row ? is_a_row(line, 2) : is_a_row(inside, inside.ends_with(separator_) ? 2 : 3)) {
       return fmt::format(
           "a double quote is not closed until after the start of line {}, which looks like a row "
           "of its own: close the quote, or keep the field on one line",

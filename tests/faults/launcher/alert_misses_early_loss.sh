@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A rank is lost before Prometheus first scrapes the job, which goes on without it. LandfallRankLost
 # must fire. CONTROL: it is lost after the first scrape. A second here stands for 30.
-# Known issue: the series have shown a lost rank for .*of the rules.*minutes, and no
 source "$(dirname "$0")/lib.sh"
 build program
 start_prometheus

@@ -2,7 +2,6 @@
 # Rank 1 takes rank 0's 50,000 records slowly, so its early budget stays full and the rest stay refused.
 # LandfallEarlyBudgetFull must fire. CONTROL: the budget is 1 MiB, and so turns over quickly.
 # A second here stands for 30.
-# Known issue: senders have been held back by a full budget for .*of the rules
 source "$(dirname "$0")/lib.sh"
 build program
 start_prometheus

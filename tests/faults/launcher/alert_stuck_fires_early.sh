@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A new job posts its receives and then computes. LandfallJobStuck must fire after 15 minutes, not sooner.
 # CONTROL: the job receives a few messages first. A second here stands for 30.
-# Known issue: LandfallJobStuck fires when the job is .*of the rules.*minutes old, not
 source "$(dirname "$0")/lib.sh"
 build program
 start_prometheus

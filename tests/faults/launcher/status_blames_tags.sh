@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Rank 2 is cut off from the other ranks, but not from the operator. All tags of the program match, so
 # `landfall status` must not say that they do not. CONTROL: nothing is cut.
-# Known issue: it says that the tags do not match, and lists tag .*tag
 source "$(dirname "$0")/lib.sh"
 build program
 make_hosts 4

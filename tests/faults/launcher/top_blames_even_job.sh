@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Three ranks take equal turns of 3.2 s, so three steps fit in top's 30 s. It must blame nobody.
 # CONTROL: turns of 0.1 s.
-# Known issue: over .*s: Rank .*is slow: it waits for others .*% of the time, against
 source "$(dirname "$0")/lib.sh"
 build program
 turn=3200

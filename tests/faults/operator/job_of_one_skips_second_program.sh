@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of "A job of one rank needs no stage" (joining.md) and "Status 0 means that the work was done".
 # Under --restart, the one rank's script replays two graphs. There is no fault. CONTROL: each gets a stage.
-# Known issue: the second graph never ran
 source "$(dirname "$0")/lib.sh"
 chain one.csv 1 20
 chain two.csv 1 30

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of G6: "If a trace cannot be written in full, the exit code is 1". In a run with checkpoints, a rank
 # is killed while it writes its trace. CONTROL: the run takes no checkpoints.
-# Known issue: status 0, but the trace has
 source "$(dirname "$0")/lib.sh"
 awk 'BEGIN { print "task,rank,work_us,bytes,inputs"; for (t = 0; t < 400000; ++t) print t "," (t > 0) ",0,0," }' >graph.csv
 if control; then every=0; else every=60; fi

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of K3. A run keeps its checkpoints inside the folder that --job-dir names, and gets SIGTERM, as
 # at a time limit. They must outlive it, or never be confirmed. CONTROL: the two folders lie side by side.
-# Known issue: its launcher deleted that
 source "$(dirname "$0")/lib.sh"
 chain graph.csv 2 600
 if control; then job=job; else job=run; fi

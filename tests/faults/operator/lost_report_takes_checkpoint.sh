@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of G9, and of "`finish` once the results are safe" in checkpoints.md. The report of a run with a
 # checkpoint folder goes to a full disk. The next run must resume. CONTROL: the disk has room, so the report is there.
-# Known issue: the checkpoint is deleted
 source "$(dirname "$0")/lib.sh"
 chain graph.csv 2 400
 mkdir disk

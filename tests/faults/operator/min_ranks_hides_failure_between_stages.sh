@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of V9 and "Status 0 means that the work was done". After the first stage's final commit, rank 1's
 # script cannot store its results, and exits with 3. Nobody makes up for that. CONTROL: that stage is the last.
-# Known issue: status 0, although
 source "$(dirname "$0")/lib.sh"
 chain graph.csv 3 50
 cat >script <<'END'

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of O5 and O7. A job is suspended with Ctrl-Z. Its folder "is not empty", so the user removes it and
 # starts another job there, and later kills the first. The second must finish. CONTROL: it has another folder.
-# Known issue: folder is deleted
 source "$(dirname "$0")/lib.sh"
 chain graph.csv 2 1500
 options=(-n 2 --restart -- landfall replay graph.csv --json --checkpoint-every 0.1)

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of I15: a row that can be read in two ways is refused. Two rows have a ditto mark, the first in the
 # last column and the next in the column before. CONTROL: both are in the last.
-# Known issue: 3 of 4 hosts
 source "$(dirname "$0")/lib.sh"
 if control; then notes='b,"'; else notes='",'; fi
 printf '%s\n' host,slots,rack,note 127.0.0.1,1,a,new '127.0.0.2,1,b,"' "127.0.0.3,1,$notes" 127.0.0.4,1,c,old >hosts

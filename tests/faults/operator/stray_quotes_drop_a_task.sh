@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of G3: "a quoted field that takes in a line which looks like a task" is refused. Two rows have a
 # ditto mark, the first in the last column and the next in the column before. CONTROL: both are in the last.
-# Known issue: 3 of 4 tasks
 source "$(dirname "$0")/lib.sh"
 if control; then notes='bo,"'; else notes='",'; fi
 printf '%s\n' task,rank,work_us,bytes,inputs,owner,note 0,0,5000,4096,,ann,read '1,1,5000,4096,0,bo,"' \

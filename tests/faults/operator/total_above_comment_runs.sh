@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of G2 and G3: a last row of totals is refused, and comments make no difference. A comment follows
 # the totals. CONTROL: nothing does.
-# Known issue: the totals ran as a task
 source "$(dirname "$0")/lib.sh"
 printf '%s\n' name,task,rank,work_us,bytes,inputs read,1,0,500,4096, stack,2,1,500,4096,1 plot,3,1,500,4096,2 \
   Total,6,2,1500,12288, >graph.csv

@@ -60,6 +60,9 @@ bool covers_steps(const std::vector<Reading>& before, const std::vector<Reading>
   constexpr double least_share = 0.125;
   int enough = 0;
   int too_few = 0;
+  // A turn that is longer than the time so far shows as both of these.
+  bool has_one_long_wait = false;
+  bool has_no_wait = false;
   for (std::size_t rank = 0; rank < std::min(before.size(), after.size()); ++rank) {
     if (!are_comparable(before[rank].activity, after[rank].activity)) continue;
     const auto of_rank = [&](auto count) {
@@ -68,8 +71,11 @@ bool covers_steps(const std::vector<Reading>& before, const std::vector<Reading>
     const double waiting = of_rank(&Activity::waiting) / of_rank(&Activity::samples);
     if (std::min(waiting, 1 - waiting) >= least_share)
       ++(of_rank(&Activity::changes) >= least_changes ? enough : too_few);
+    has_one_long_wait |=
+        waiting > 1 - least_share && of_rank(&Activity::messages) < least_changes / 2;
+    has_no_wait |= waiting < least_share;
   }
-  return enough >= too_few;
+  return enough >= too_few && (enough > 0 || !has_one_long_wait || !has_no_wait);
 }
 
 std::vector<Reading> read_activity(const std::vector<RankStatus>& answers) {

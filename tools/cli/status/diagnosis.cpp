@@ -58,6 +58,7 @@ std::vector<StraySend> find_stray_sends(const WaitGraph& graph, const RankSet& r
       const Rank receiver = send->at("peers").at(0).at(0);
       if (send->at("collective") == true) continue;  // Its tag is not the program's choice.
       if (!ranks.test(receiver) || graph.unmet_receives(receiver, sender).empty()) continue;
+      if (graph.is_on_its_way(sender, *send)) continue;
       strays.push_back({sender, receiver, *send});
       break;
     }

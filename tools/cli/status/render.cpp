@@ -57,6 +57,15 @@ std::string explain_stray(const WaitGraph& graph, const StraySend& stray) {
 /// From outside, a rank that sleeps on a receive looks like one that posted it early and works on.
 std::string interpret_circle(const WaitGraph& graph, const Finding& finding) {
   if (finding.stray) return explain_stray(graph, *finding.stray);
+  for (const Rank rank : finding.ranks) {
+    for (const Json* send : graph.unreceived_sends(rank)) {
+      if (!graph.is_on_its_way(rank, *send)) continue;
+      return fmt::format(
+          "  A message from rank {} to rank {} has its receive, but has not arrived: look at their "
+          "link.\n",
+          rank, send->at("peers").at(0).at(0).get<Rank>());
+    }
+  }
   const auto has_unreceived_send = [&](Rank rank) { return !graph.unreceived_sends(rank).empty(); };
   if (std::ranges::any_of(finding.ranks, has_unreceived_send)) {
     return "  That is a deadlock, unless one of them is still computing or data is still moving.\n";

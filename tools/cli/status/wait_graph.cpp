@@ -104,6 +104,15 @@ std::vector<const Json*> WaitGraph::unmet_receives(Rank rank, Rank source) const
   return receives;
 }
 
+bool WaitGraph::is_on_its_way(Rank sender, const Json& send) const {
+  const Rank receiver = send.at("peers").at(0).at(0);
+  return !reports_[receiver].is_null() &&
+         std::ranges::any_of(unmet_receives(receiver, sender), [&](const Json* receive) {
+           return receive->at("channel") == send.at("channel") &&
+                  receive->at("tag") == send.at("tag");
+         });
+}
+
 RankSet WaitGraph::ranks_in(const Json& ranges) const {
   RankSet ranks(size());
   for (const Json& range : ranges) {

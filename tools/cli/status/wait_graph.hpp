@@ -46,6 +46,9 @@ class WaitGraph {
   /// Its receives that name `source` and wait for a message, oldest first.
   [[nodiscard]] std::vector<const Json*> unmet_receives(Rank rank, Rank source) const;
 
+  /// Whether the receiver of this send, which `sender` has made, has posted a receive that matches.
+  [[nodiscard]] bool is_on_its_way(Rank sender, const Json& send) const;
+
   /// Reads a report's list of ranges.
   [[nodiscard]] RankSet ranks_in(const Json& ranges) const;
 

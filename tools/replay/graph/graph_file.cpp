@@ -196,14 +196,18 @@ class Parser {
                              shown(csv_.field(0))));
   }
 
-  /// A task may well be called "sum", so the numbers have to agree too, and no row may follow.
+  /// A task may well be called "sum", so the numbers have to agree too, and no task may follow.
   [[nodiscard]] bool is_a_total(const Task& task) const {
     if (graph_.size() < 2 || task.work_us != total_work_us_ || task.bytes != total_bytes_ ||
         task.work_us + task.bytes == 0 ||
         (!field(inputs).empty() && field(inputs) != std::to_string(total_of_lone_inputs_))) {
       return false;
     }
-    return std::ranges::any_of(csv_.fields(), bootstrap::says_total) && !CsvReader(csv_).next();
+    if (std::ranges::none_of(csv_.fields(), bootstrap::says_total)) return false;
+    for (CsvReader below = csv_; below.next();) {
+      if (has_a_task(below) && !below.starts_with_hash()) return false;
+    }
+    return true;
   }
 
   /// A separator within a value moves what follows it into the next column.

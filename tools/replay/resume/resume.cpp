@@ -67,8 +67,8 @@ class Resumer {
         if (!calls_for_next_view(failure->code())) messenger_.node().abort(1, failure->what());
         scheduler_.wait_until_idle();  // No worker posts any more.
       }
-      if (turn_->has_concluded) turn_->attempt.write_trace();
     } while (failure);
+    if (trace_failure_) std::rethrow_exception(trace_failure_);
   }
 
  private:
@@ -86,7 +86,6 @@ class Resumer {
     ViewMessenger messenger;
     Attempt attempt;
     Saver saver;
-    bool has_concluded = false;
   };
 
   View next_view() {
@@ -103,7 +102,7 @@ class Resumer {
 
   void work() {
     const Clock::time_point began = Clock::now();
-    auto& [view, rest, images, messenger, attempt, saver, has_concluded] = *turn_;
+    auto& [view, rest, images, messenger, attempt, saver] = *turn_;
     attempt.agree_on_graph(own_);
     Layout layout(deal(), [this](Rank part) -> const Part& { return part_named(part); });
     images.emplace(layout, messenger.rank());
@@ -130,12 +129,24 @@ class Resumer {
                  : fmt::format("saved {} tasks", cut));
     });
     attempt.conclude(history_);
-    has_concluded = true;
+    write_trace();
     const Error error =
         block_on([&](Callback done) { checkpoints_.finish(std::move(done)); }).error;
     // The report is out, and checkpoints in memory end with the job whatever the keeper says.
     const bool is_harmless = error.code == ErrorCode::bad_checkpoint && resume_.folder.empty();
     if (error && !is_harmless) throw Exception(error.code, error.message);
+  }
+
+  /// It comes before the final commit, after which a kill is excused. A failure waits until then,
+  /// so that the other ranks finish theirs.
+  void write_trace() {
+    if (options_.trace_path.empty()) return;
+    try {
+      turn_->attempt.write_trace();
+    } catch (const std::exception&) {
+      trace_failure_ = std::current_exception();
+    }
+    turn_->attempt.team().barrier();
   }
 
   std::vector<Hands> deal() {
@@ -213,6 +224,7 @@ class Resumer {
   Checkpoints checkpoints_;
   std::vector<std::uint64_t> work_us_;  ///< Of each part, or 0.
   History history_;
+  std::exception_ptr trace_failure_;
   std::unique_ptr<Turn> turn_;
 };
 

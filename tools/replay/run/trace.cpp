@@ -81,11 +81,14 @@ void merge_traces(const std::vector<std::filesystem::path>& traces,
   for (const std::filesystem::path& trace : traces) {
     file.print("{}", &trace == traces.data() ? "[\n" : ",");
     std::ifstream events(trace);
+    bool is_whole = false;
     for (std::string line; std::getline(events, line);) {
+      is_whole = line == "]";
       if (line != "[" && line != "]") file.print("{}\n", line);
     }
     if (!events.eof())
       throw std::system_error(errno, std::generic_category(), "cannot read " + trace.string());
+    if (!is_whole) throw std::runtime_error("a rank's trace is cut short: " + trace.string());
   }
   file.print("]\n");
   file.close();
