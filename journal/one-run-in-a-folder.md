@@ -25,5 +25,9 @@ It also moved the seal before the commit. With the commit first, another run cou
 that the log already named. So the folder now decides, and a seal names its run and view, by which a
 run knows a checkpoint of its own that never reached the log.
 
-`AtEveryFileOperation.NoConfirmedStepIsLost` checks it on real processes. Nothing has run on NFS or
-Lustre. The code allows for a rename that NFS repeats, and for a client's stale view of a name.
+`AtEveryFileOperation.NoConfirmedStepIsLost` checks it on real processes. Its first version raised one
+false alarm in 240 runs: a run began again after another had finished, and its new first step had
+the name of its old one. Names now begin with the view's number.
+
+Nothing has run on NFS or Lustre.
+The code allows for a rename that NFS repeats, and for a client's stale view of a name.

@@ -25,7 +25,7 @@ struct OwnNode : Channel {
 
   [[nodiscard]] detail::Core& core() const { return *core_; }
   /// The same in all processes of this run. One that never gathered with others is its own run.
-  [[nodiscard]] std::uint64_t run() const {
+  [[nodiscard]] std::uint32_t run() const {
     const wire::Member& self = core_->views.self;
     return self.run == wire::Run{} ? self.life
                                    : checkpoint::crc64(std::as_bytes(std::span(self.run)));

@@ -1,6 +1,7 @@
 #include "checkpoint/folder.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cinttypes>
 #include <cstdio>
 #include <optional>
@@ -13,7 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// A seal is the image of this part. Its one block is the subject, under the writer as its key.
+/// A seal is the image of this part. Its one block is the subject, with the origin as its key.
 constexpr PartId seal_part = UINT32_MAX;
 
 // In layout 1, all of a nonce was random.
@@ -88,13 +89,23 @@ Survey Folder::examine_all(std::span<const Entry> entries, Errand& errand) const
   if (!entries.empty() && entries.front().number > newest.number + 1) newest = entries.front();
 
   Survey survey = newest.number > 0 ? examine(newest, errand) : Survey();
+  bool knows_history = survey.label.sequence > 0;
   for (const Entry& entry : entries) {
     if (entry.number == 0) {
       survey.drafts.push_back(entry);
     } else if (entry != newest) {
       Survey older;
       error_of([&] { older = examine(entry, errand); });
-      if (older.fault != Survey::Fault::other_subject) survey.outdated.push_back(entry);
+      if (older.fault == Survey::Fault::other_subject) continue;
+      const bool is_sound = older.label.sequence > 0;
+      // A job that starts again above a damaged seal must not leave two histories.
+      if (is_sound && !std::exchange(knows_history, true))
+        survey.origin.history = older.origin.history;
+      if (is_sound && older.origin.history != survey.origin.history) {
+        survey.rival = std::max(survey.rival, entry);
+      } else {
+        survey.outdated.push_back(entry);
+      }
     }
   }
   return survey;
@@ -125,7 +136,9 @@ Survey Folder::examine(const Entry& entry, Errand& errand) const {
             fmt::format("{} holds a checkpoint of {:?}, and this job is {:?}: use another folder",
                         path_.string(), subject, subject_.text)};
   }
-  return {.newest = entry, .label = seal.label, .writer = seal.blocks.front().key};
+  return {.newest = entry,
+          .label = seal.label,
+          .origin = std::bit_cast<Origin>(seal.blocks.front().key)};
 }
 
 bool Folder::has(const Entry& entry) const { return is_there(path_of(entry)); }
@@ -153,8 +166,8 @@ void Folder::write(const Label& label, PartId part, std::span<const SavedBlock> 
   write_file(path_of(Entry::draft_of(label), part), {label, part, blocks}, errand);
 }
 
-void Folder::write_seal(const Label& label, std::uint64_t writer, Errand& errand) const {
-  const SavedBlock subject{.key = writer, .bytes = subject_.text};
+void Folder::write_seal(const Label& label, Origin origin, Errand& errand) const {
+  const SavedBlock subject{.key = std::bit_cast<BlockKey>(origin), .bytes = subject_.text};
   write(label, seal_part, {&subject, 1}, errand);
 }
 

@@ -30,6 +30,12 @@ struct Subject {
   bool is_default = false;
 };
 
+/// Where a checkpoint comes from. Both are 0 in layout 1.
+struct Origin {
+  std::uint32_t writer = 0;   ///< The run's random number, plus the number of its view.
+  std::uint32_t history = 0;  ///< Random in a job's first checkpoint, and the same in all later.
+};
+
 /// What a folder held at one moment.
 struct Survey {
   enum class Fault : std::uint8_t { none, damage, other_subject };
@@ -39,10 +45,11 @@ struct Survey {
   std::string explanation{};  ///< Of the fault.
   // From its seal.
   Label label{};
-  std::uint64_t writer = 0;
+  Origin origin{};
 
   std::vector<Entry> drafts{};
-  std::vector<Entry> outdated{};  ///< All the rest, but for other subjects' checkpoints.
+  std::vector<Entry> outdated{};  ///< All the rest, but for those of another subject or history.
+  Entry rival{};                  ///< One of this subject and another history, if there is any.
 };
 
 /// One process's access to the checkpoints in a folder. Every failure throws `bad_checkpoint`.
@@ -65,7 +72,7 @@ class Folder {
   void make_draft(const Label& label) const;
   void write(const Label& label, PartId part, std::span<const SavedBlock> blocks,
              Errand& errand) const;
-  void write_seal(const Label& label, std::uint64_t writer, Errand& errand) const;
+  void write_seal(const Label& label, Origin origin, Errand& errand) const;
   /// Returns once all that this process has written to the draft would survive a power cut.
   void flush_draft(const Label& label) const;
   /// Turns the draft into a checkpoint, unless somebody has withdrawn it first.

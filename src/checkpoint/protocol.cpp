@@ -29,7 +29,7 @@ Value value_in(std::string_view note, std::string_view words) {
 }  // namespace
 
 Protocol::Protocol(const Channel& node, const Waiter& waiter, const CheckpointOptions& options,
-                   std::uint64_t run)
+                   std::uint32_t run)
     : waiter_(waiter),
       options_hash_(crc64(std::as_bytes(std::span(options.subject)), options.folder.empty())) {
   if (!options.folder.empty()) folder_.emplace(node, waiter, options, run);

@@ -16,7 +16,7 @@ class Protocol {
  public:
   /// `run` is random, and the same in all processes of this run.
   Protocol(const Channel& node, const Waiter& waiter, const CheckpointOptions& options,
-           std::uint64_t run);
+           std::uint32_t run);
 
   Restored restore(const View& view, std::vector<PartId> parts);
   void save(std::uint64_t step, std::vector<SavedBlock> blocks);

@@ -40,7 +40,7 @@ std::filesystem::path absolute_path(const std::string& folder) {
 }  // namespace
 
 SharedFolder::SharedFolder(const Channel& node, Waiter waiter, const CheckpointOptions& options,
-                           std::uint64_t run)
+                           std::uint32_t run)
     : node_(node),
       disk_(node, std::move(waiter)),
       path_(absolute_path(options.folder)),
@@ -109,9 +109,9 @@ Survey SharedFolder::survey_on_all(Group& group) {
   }
 }
 
-/// A seal's writer is its run plus its view's number. A later view has left this process behind.
+/// A later view of this run has left this process behind, and counts as another run.
 bool SharedFolder::is_own(const Survey& survey, const Group& group) const {
-  return survey.writer != 0 && survey.writer - run_ <= group.view().number();
+  return survey.origin.writer != 0 && survey.origin.writer - run_ <= group.view().number();
 }
 
 void SharedFolder::fail_as_overtaken(const Survey& survey) const {
@@ -134,6 +134,12 @@ Survey SharedFolder::locate(Group& group) {
   group.together([&] {
     const bool is_successors = has_saved_ && found.label.sequence > 0 && !is_own(found, group);
     if (is_successors || found.fault == Survey::Fault::other_subject) fail_as_overtaken(found);
+    // Numbers begin again after `finish`, so they cannot say which of the two is the later.
+    if (found.rival.number > 0 && !is_own(found, group)) {
+      fail(ErrorCode::bad_checkpoint,
+           "{} holds the checkpoints of two jobs that began apart, {} and {}: remove one of them",
+           path_.string(), found.newest.name(), found.rival.name());
+    }
     // Its writer may have died before it flushed the name. A backup may refuse a flush.
     if (found.newest.number > 0 && group.leads())
       on_disk([](const Folder& folder, Errand&) { error_of([&] { folder.flush(); }); });
@@ -215,6 +221,7 @@ std::uint64_t SharedFolder::claim(Group& group, const Label& label, bool is_last
     on_disk([](const Folder& folder, Errand&) { folder.flush(); });
     try_to_remove(std::exchange(found.outdated, {}));
   });
+  history_ = found.newest.number > 0 ? found.origin.history : run_ | 1;
   previous_ = std::move(found.outdated);
   if (found.newest.number > 0) previous_.push_back(found.newest);
   const std::uint64_t highest = std::max(found.newest.number, known_.number);
@@ -226,11 +233,12 @@ Label SharedFolder::write(Group& group, Label label, Share share, bool is_last_s
     label.sequence = claim(group, label, is_last_sound) + 1;
     group.together([&] {
       if (share.parts.empty() && !group.leads()) return;
-      on_disk([label, share = std::move(share), seals = group.leads(),
-               writer = run_ + group.view().number()](const Folder& folder, Errand& errand) {
+      const Origin origin{static_cast<std::uint32_t>(run_ + group.view().number()), history_};
+      on_disk([label, origin, share = std::move(share), seals = group.leads()](const Folder& folder,
+                                                                               Errand& errand) {
         for (const PartId part : share.parts)
           folder.write(label, part, share.blocks_of(part), errand);
-        if (seals) folder.write_seal(label, writer, errand);
+        if (seals) folder.write_seal(label, origin, errand);
         folder.flush_draft(label);
       });
     });

@@ -16,7 +16,7 @@ class SharedFolder {
  public:
   /// `run` is random, and the same in all processes of this run.
   SharedFolder(const Channel& node, Waiter waiter, const CheckpointOptions& options,
-               std::uint64_t run);
+               std::uint32_t run);
 
   /// Finds the checkpoint that counts, and changes nothing. It throws if this run must not save
   /// here. After mere damage it may, so that is in the result.
@@ -68,7 +68,8 @@ class SharedFolder {
   Disk disk_;
   std::filesystem::path path_;
   Subject subject_;
-  std::uint64_t run_;
+  std::uint32_t run_;
+  std::uint32_t history_ = 0;  ///< Of the leader's present save.
   Entry base_{};
   Entry
       known_{};  ///< The newest checkpoint that this run is known to have found whole, or written.

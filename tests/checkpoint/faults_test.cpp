@@ -97,7 +97,7 @@ class Trial {
       log_ += job_.output(rank) + job_.errors(rank);
     }
     if (!is_contested && (is_retired || signal_ == SIGSTOP)) {
-      EXPECT_THAT(job_.output(other()), testing::ContainsRegex("(ed S*A|finished )\n$")) << log_;
+      EXPECT_THAT(job_.output(other()), testing::ContainsRegex("(ed [0-9]+S*A|finished )\n$")) << log_;
     }
   }
 
@@ -123,7 +123,7 @@ class Trial {
       }
     }
     if (!said(job_.output(0) + job_.output(1), "finished").empty()) {
-      EXPECT_NE(last, "SSA") << "`finish` has left its checkpoint";
+      EXPECT_NE(last, "1SSA") << "`finish` has left its checkpoint";
     }
   }
 
@@ -215,7 +215,7 @@ TEST(DefaultSubject, KeepsAnotherProgramOut) {
   job.retire({0});
   EXPECT_TRUE(job.wait(1, patience).value().ok());
   EXPECT_THAT(said(launch::run_command({SAVER_PROGRAM, path, "D", "0", "stay"}), "restored"),
-              ElementsAre("AAC"));
+              ElementsAre("1AAC"));
 }
 
 }  // namespace

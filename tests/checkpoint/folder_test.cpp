@@ -141,6 +141,20 @@ TEST_F(InAFolder, AMissingSealNeverGivesTheCheckpointBefore) {
   EXPECT_THAT(Job(2, options_).restore(), all_refuse("sealed is missing"));
 }
 
+TEST_F(InAFolder, BackupsOfTwoHistoriesAreRefusedAndKept) {
+  const CheckpointOptions backup{folder_.path() / "backup", options_.subject};
+  Job(2, backup).start_and_save(90);
+  Job job(2, options_);
+  job.start_and_save(10);
+  EXPECT_THAT(job.save(20), all_succeed());
+  fs::copy(backup.folder, options_.folder, fs::copy_options::recursive);
+  EXPECT_THAT(Job(2, options_).restore(), all_refuse("two jobs that began apart"));
+  // The running job knows which is its own.
+  job.expect_to_resume_from(20);
+  EXPECT_THAT(job.save(30), all_succeed());
+  EXPECT_EQ(attempts(), 2);
+}
+
 TEST_F(InAFolder, ARelativePathStaysWhereItWas) {
   const fs::path before = fs::current_path();
   fs::current_path(folder_.path());

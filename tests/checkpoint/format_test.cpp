@@ -43,7 +43,7 @@ class Format : public testing::Test {
   void write_draft(const Label& name) {
     folder_.make_draft(name);
     for (const PartId part : {0, 1}) folder_.write(name, part, blocks_, errand_);
-    folder_.write_seal(name, 7, errand_);
+    folder_.write_seal(name, {7, 1}, errand_);
   }
   void write_whole(const Label& name) {
     write_draft(name);

@@ -34,6 +34,8 @@ void work(const View& view, Checkpoints& checkpoints, char letter, int saves, bo
   std::string history = texts[0];
   if (history != texts[1] || history.size() != restored.step) say("wrong " + history);
   say("restored " + history);
+  // A run that starts again, since another has finished its work, must not repeat a name.
+  if (history.empty() && saves > 0) history = std::to_string(view.number());
 
   const std::vector<Rank> owners = deal_parts(view, part_count);
   while (std::ranges::count(history, letter) < saves) {

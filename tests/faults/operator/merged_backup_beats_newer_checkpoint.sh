@@ -2,7 +2,6 @@
 # A model-made test of K3 and "every later restore gives it or a later one". Two runs of a graph use one folder in turn.
 # Each is backed up to the same place, by a copy that deletes nothing. The folder is lost, and put back from there. The
 # run must resume from the last backup, or say that there are two. CONTROL: the first backup is left out.
-# Known issue: resumed in silence
 source "$(dirname "$0")/lib.sh"
 chain graph.csv 2 1000
 replay=(landfall replay graph.csv --json --checkpoint-dir "$PWD/run")
