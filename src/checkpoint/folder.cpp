@@ -175,8 +175,16 @@ void Folder::flush_draft(const Label& label) const {
   flush_folder(path_of(Entry::draft_of(label)));
 }
 
-void Folder::publish(const Label& label) const {
+void Folder::publish(const Label& label, Errand& errand) const {
   const fs::path draft = path_of(Entry::draft_of(label));
+  // A container may see a folder, and yet keep what it writes there to itself.
+  for (PartId part = 0; part < label.parts; ++part) {
+    const std::string path = path_of(Entry::draft_of(label), part);
+    errand.reach(path);
+    if (is_there(path)) continue;
+    fail(ErrorCode::bad_checkpoint, "all hosts must share {}, but this one does not see {}",
+         path_.string(), path);
+  }
   if (!move_if_there(draft, path_of(Entry::of(label)))) fail_to("rename", draft, ENOENT);
   flush();
 }

@@ -75,8 +75,8 @@ class Folder {
   void write_seal(const Label& label, Origin origin, Errand& errand) const;
   /// Returns once all that this process has written to the draft would survive a power cut.
   void flush_draft(const Label& label) const;
-  /// Turns the draft into a checkpoint, unless somebody has withdrawn it first.
-  void publish(const Label& label) const;
+  /// Turns the draft into a checkpoint, unless it lacks a part or has been withdrawn.
+  void publish(const Label& label, Errand& errand) const;
 
   /// Makes the entry one that can never be published or restored, and returns its new name.
   [[nodiscard]] Entry withdraw(const Entry& entry) const;

@@ -188,14 +188,33 @@ Survey SharedFolder::survey_as_owner(const Group& group, bool may_be_empty) {
   return found;
 }
 
+/// They would take a save's room. But one may be all that is left, if the newest is damaged.
+void SharedFolder::remove_outdated(Survey& found) {
+  if (found.outdated.empty()) return;
+  on_disk([](const Folder& folder, Errand&) { folder.flush(); });
+  try_to_remove(std::exchange(found.outdated, {}));
+}
+
+void SharedFolder::make_draft(const Group& group, const Label& label, bool is_last_sound) {
+  Survey found = survey_as_owner(group);  // A run that has lost the folder changes nothing.
+  const auto make = [&] {
+    on_disk([label](const Folder& folder, Errand&) { folder.make_draft(label); });
+  };
+  if (error_of(make)) {
+    // What a killed save has left may fill the disk, or the user's quota of files.
+    try_to_remove(found.drafts);
+    if (is_last_sound) remove_outdated(found);
+    make();
+  }
+  draft_ = Entry::draft_of(label);
+  if (!has_flushed_parents_) disk_.run(path_, [path = path_](Errand&) { flush_parents(path); });
+  has_flushed_parents_ = true;
+}
+
 std::uint64_t SharedFolder::claim(Group& group, const Label& label, bool is_last_sound) {
   Survey found;
   group.by_leader([&] {
-    survey_as_owner(group);  // A run that has lost the folder changes nothing.
-    on_disk([label](const Folder& folder, Errand&) { folder.make_draft(label); });
-    draft_ = Entry::draft_of(label);
-    if (!has_flushed_parents_) disk_.run(path_, [path = path_](Errand&) { flush_parents(path); });
-    has_flushed_parents_ = true;
+    make_draft(group, label, is_last_sound);
     // Each saver makes its draft before it looks, so of any two, one sees the other's.
     found = survey_as_owner(group);
     std::erase(found.drafts, draft_);
@@ -216,10 +235,7 @@ std::uint64_t SharedFolder::claim(Group& group, const Label& label, bool is_last
       remove(found.drafts, Flush::no);
       found = survey_as_owner(group);  // One of them may have been published first.
     }
-    // They would take this save's room. But one may be all that is left, if the newest is damaged.
-    if (found.outdated.empty() || !is_last_sound) return;
-    on_disk([](const Folder& folder, Errand&) { folder.flush(); });
-    try_to_remove(std::exchange(found.outdated, {}));
+    if (is_last_sound) remove_outdated(found);
   });
   history_ = found.newest.number > 0 ? found.origin.history : run_ | 1;
   previous_ = std::move(found.outdated);
@@ -242,8 +258,9 @@ Label SharedFolder::write(Group& group, Label label, Share share, bool is_last_s
         folder.flush_draft(label);
       });
     });
-    group.by_leader(
-        [&] { on_disk([label](const Folder& folder, Errand&) { folder.publish(label); }); });
+    group.by_leader([&] {
+      on_disk([label](const Folder& folder, Errand& errand) { folder.publish(label, errand); });
+    });
   } catch (const Exception& error) {
     if (is_agreed(error.code())) give_up(group, label);
     throw;

@@ -56,6 +56,8 @@ class SharedFolder {
   [[noreturn]] void fail_as_overtaken(const Survey& survey) const;
   [[noreturn]] void fail_as_gone(const Entry& entry) const;
 
+  void remove_outdated(Survey& found);
+  void make_draft(const Group& group, const Label& label, bool is_last_sound);
   /// Shuts out all other saves that are under way, and returns the highest number in use.
   std::uint64_t claim(Group& group, const Label& label, bool is_last_sound);
   void give_up(Group& group, const Label& label);

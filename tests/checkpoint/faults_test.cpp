@@ -97,20 +97,21 @@ class Trial {
       log_ += job_.output(rank) + job_.errors(rank);
     }
     if (!is_contested && (is_retired || signal_ == SIGSTOP)) {
-      EXPECT_THAT(job_.output(other()), testing::ContainsRegex("(ed [0-9]+S*A|finished )\n$")) << log_;
+      EXPECT_THAT(job_.output(other()), testing::ContainsRegex("(ed [0-9]+S*A|finished )\n$"))
+          << log_;
     }
   }
 
   void check() {
     const std::string before = log_;
-    const std::vector<std::string> found = said(run("Z", "1", "stay"), "saved");
+    const std::string next_job = run("Z", "1", "stay");
     SCOPED_TRACE(log_);
-    ASSERT_EQ(found.size(), 1);
+    ASSERT_EQ(said(next_job, "saved").size(), 1);
     EXPECT_EQ(std::distance(fs::directory_iterator(path_), {}), 1);
     EXPECT_THAT(said(log_, "wrong"), IsEmpty());
     EXPECT_THAT(said(log_, "bad_checkpoint"), Each(HasSubstr("another run")));
 
-    const std::string last = found[0].substr(0, found[0].size() - 1);
+    const std::string last = said(next_job, "restored").at(0);
     const auto leads_to_finish = [&](const std::string& history) {
       return std::ranges::any_of(said(before, "finishing"),
                                  [&](const std::string& end) { return end.starts_with(history); });

@@ -32,6 +32,29 @@ TEST_F(InAFolder, ASaveByTheLeaderAloneFailsIfTheFolderIsNotShared) {
               all_refuse("rank 1: all hosts must share"));
 }
 
+TEST_F(InAFolder, ASaveFailsIfTheLeaderDoesNotSeeAPart) {
+  Job job(2, options_);
+  job.start_and_save(10);
+  const FileHook hook(options_.folder, [](const std::string& operation) {
+    if (operation.starts_with("flush") && operation.ends_with("part-1"))
+      fs::remove(operation.substr(operation.find('/')));
+    return 0;
+  });
+  EXPECT_THAT(job.save(20), all_refuse("all hosts must share"));
+  Job(2, options_).expect_to_resume_from(10);
+}
+
+TEST_F(InAFolder, ALeftoverThatLeavesNoRoomForADraftIsRemoved) {
+  Job job(2, options_);
+  job.start_and_save(10);
+  const fs::path leftover = options_.folder + "/checkpoint-0-0000020000000001";
+  fs::create_directory(leftover);
+  const FileHook hook(options_.folder, [leftover](const std::string& operation) {
+    return operation.starts_with("make") && exists(leftover) ? ENOSPC : 0;
+  });
+  EXPECT_THAT(job.save(20), all_succeed());
+}
+
 TEST_F(InAFolder, AllMembersMustSeeTheSameCheckpoint) {
   Job(2, options_).start_and_save(10);
   fs::copy(options_.folder, folder_.path() / "stale", fs::copy_options::recursive);

@@ -47,7 +47,7 @@ class Format : public testing::Test {
   }
   void write_whole(const Label& name) {
     write_draft(name);
-    folder_.publish(name);
+    folder_.publish(name, errand_);
   }
   Label newest_in(const Folder& folder) {
     const Survey survey = folder.survey(errand_);
@@ -112,7 +112,7 @@ TEST_F(Format, OnlyASealedCheckpointIsFound) {
   write_whole(label);
   write_draft(later);
   EXPECT_EQ(newest_in(folder_), label);
-  folder_.publish(later);
+  folder_.publish(later, errand_);
   EXPECT_EQ(newest_in(folder_), later);
   expect_contents(folder_.read(later, 0, errand_));
 }
