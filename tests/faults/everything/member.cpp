@@ -389,6 +389,7 @@ bool save(const View& view, Checkpoints& checkpoints, u64 step, const std::vecto
   };
   std::vector<std::shared_ptr<Words>> kept;
   std::vector<SavedBlock> blocks;
+  blocks.reserve(mine.size());
   for (const PartId part : mine)
     blocks.push_back(
         {part, name, *kept.emplace_back(pattern(name + part, words_for(name + part)))});
