@@ -20,7 +20,12 @@ the readers for 1 and 4 s. Each failed 10 of 10 before. With the fix they, the o
 of 20 under ThreadSanitizer.
 
 **Wrong guesses.** I took the first half for the whole cause. With either half of the fix alone, the
-new tests fail 20 of 20.
+new tests fail 20 of 20. A model-made test of the fix then found a third form (exits 8): any reset
+from a peer that had been silent for 2.5 s counted as a crash, so a pause followed by resets lost it.
+That rule is deleted. `exits/resets_after_pause_lose_peer` now holds 20 of 20, and
+`HidesNoCrashOnAnotherHost`, for which the rule was made, 300 of 300.
 
 **Cost.** A healthy connection does nothing more. With a timeout over 6 s, a crash whose reset comes
-before any later packet waits for that timeout, as one with unacknowledged bytes did already.
+before any later packet waits for that timeout, as one with unacknowledged bytes did already. After
+a stop of 0.15 s, 16 of 480 kills went unseen for over 10 s under a timeout of 60 s, against 7 of 480
+before. That was measured before the third change. With the default timeout none of 192 did.

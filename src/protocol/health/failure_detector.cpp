@@ -104,7 +104,7 @@ void FailureDetector::note_broken_connection(Rank rank, bool was_unprovoked) {
   if (!may_have_crashed(rank)) {
     peer.broken_at = clock_.wall();
     peer.refusals = 0;
-    peer.looks_like_a_crash = is_suspected(rank);  // It was stopped, and then killed.
+    peer.looks_like_a_crash = false;
   }
   peer.looks_like_a_crash = peer.looks_like_a_crash || was_unprovoked;
 }

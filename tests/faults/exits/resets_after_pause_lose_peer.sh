@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # F16: a model-made test of a pause of 3.5 s and then 8 s of a firewall's resets, under a timeout of
 # 60 s. CONTROL=1: there is no pause.
-# Known issue: a running peer was lost
 source "$(dirname "$0")/lib.sh"
 build waiter
 start_pair 1 || broken "the ranks did not join"
