@@ -10,6 +10,11 @@ namespace landfall {
 
 class BlockPool;
 
+namespace detail {
+/// For a pool that only waits for its last blocks: free pages go back now, and as blocks are freed.
+void keep_no_free_pages(BlockPool& pool);
+}  // namespace detail
+
 /// Memory from a `BlockPool`, which gets it back when this is destroyed. It can be passed as the
 /// buffer of a send or a receive.
 class LANDFALL_API Block {
@@ -63,6 +68,7 @@ class LANDFALL_API BlockPool {
 
  private:
   friend class Block;
+  friend void detail::keep_no_free_pages(BlockPool& pool);
   class Heap;
   std::unique_ptr<Heap> heap_;
 };

@@ -23,7 +23,8 @@ inline constexpr Tag max_reduce_tag = (Tag{1} << 60) - 1;
 /// operation with no tag. To carry on, make new collectives on a fresh channel.
 class LANDFALL_API Collectives {
  public:
-  /// Every member passes the same `members`. No message is sent.
+  /// Every member passes the same `members`. No message is sent. In a job with views,
+  /// `Sources::any()` means the members of the newest one at this moment.
   explicit Collectives(Channel channel, const Sources& members = Sources::any());
   Collectives(Collectives&& other) noexcept;
   Collectives& operator=(Collectives&& other) noexcept;
@@ -59,11 +60,13 @@ class LANDFALL_API Collectives {
   /// `values` is cut as for `reduce_scatter`. Each block becomes a copy of its own member's.
   template <LastingRange R>
   void all_gather(R&& values, std::span<const std::size_t> counts, Callback callback) {
-    all_gather_bytes(std::forward<R>(values), counts, sizeof(std::ranges::range_value_t<R>),
-                     std::move(callback));
+    using T = std::ranges::range_value_t<R>;
+    all_gather_bytes(std::forward<R>(values), counts, sizeof(T), std::move(callback),
+                     Combiner::identity_of_type<T>());
   }
+  /// Members compare their `type`, unless it is 0.
   void all_gather_bytes(MutableBuffer values, std::span<const std::size_t> counts,
-                        std::size_t element_bytes, Callback callback);
+                        std::size_t element_bytes, Callback callback, std::uint32_t type = 0);
 
   /// Combines this rank's `tile` with the values of each of `contributors`, in rank order, and
   /// leaves the result in it. The same contributors and values give the same bits, whenever they

@@ -67,6 +67,12 @@ struct LANDFALL_API Combiner {
   /// operation, as "sum of complex floats" does.
   static std::uint32_t identity_named(std::string_view name);
 
+  /// For an all-gather, which has a type and no operation.
+  template <typename T>
+  static std::uint32_t identity_of_type() {
+    return identity_of<T>(users_function);
+  }
+
   /// Whether it was made from a `Reduce`.
   [[nodiscard]] bool is_built_in() const {
     return identity > users_function &&

@@ -21,6 +21,10 @@ using collectives::Request;
 using collectives::Setting;
 using collectives::TagBlock;
 
+/// A group's operations use that many blocks of tags in turn, and each begins once its block is
+/// free. One that has begun holds a receive for each of its rounds.
+constexpr std::uint64_t most_under_way = 4096;
+
 std::vector<Rank> listed(const Sources& ranks, const Channel& channel) {
   if (!ranks.is_any()) return {ranks.ranks().begin(), ranks.ranks().end()};
   std::vector<Rank> all(channel.size());
@@ -56,7 +60,8 @@ Sources with(const Sources& ranks, Rank another) {
 
 struct Collectives::State {
   State(Channel own_channel, Sources group)
-      : channel(std::move(own_channel)), members(std::move(group)) {
+      : channel(std::move(own_channel)),
+        members(group.is_any() ? detail::members_of(channel) : std::move(group)) {
     const std::vector<Rank> ranks = listed(members, channel);
     if (members.contains(channel.rank()))
       seat = std::make_shared<const collectives::Seat>(ranks, channel.rank());
@@ -84,7 +89,7 @@ struct Collectives::State {
     Setting setting{.channel = channel,
                     .registry = registry,
                     .members = members,
-                    .shared_tags = TagBlock::shared(first_number + number),
+                    .shared_tags = TagBlock::shared(first_number + number % most_under_way),
                     .name = fmt::format("{} {}", name_of(request.kind), number),
                     .callback = std::move(callback)};
     std::string fault = seat ? request.fault(seat->members().size())
@@ -153,11 +158,12 @@ void Collectives::reduce_scatter_bytes(MutableBuffer values, std::span<const std
 }
 
 void Collectives::all_gather_bytes(MutableBuffer values, std::span<const std::size_t> counts,
-                                   std::size_t element_bytes, Callback callback) {
+                                   std::size_t element_bytes, Callback callback,
+                                   std::uint32_t type) {
   state_->post({Kind::all_gather,
                 values.bytes(),
                 {counts.begin(), counts.end()},
-                {.combine = {}, .element_bytes = element_bytes}},
+                {.combine = {}, .element_bytes = element_bytes, .identity = type}},
                std::move(callback));
 }
 

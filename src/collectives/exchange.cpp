@@ -55,7 +55,7 @@ void Exchange::receive_operand(std::size_t round, std::size_t slot,
   const Rank peer = seat_->members()[operand.source];
   receive(peer, tags()[0], {bytes_of(signatures_[slot]), values_in(slot, operand.group)},
           [this, round, slot, peer] {
-            if (peer < channel().rank() && signatures_[slot] != signature_)
+            if (peer < channel().rank() && !signature_.agrees_with(signatures_[slot]))
               return await_revocation_by(peer);
             if (!agrees_with(peer, signatures_[slot])) return;
             --states_[round].missing;

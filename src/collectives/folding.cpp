@@ -35,7 +35,7 @@ void Folding::handle_failure(const Completion& done) {
 }
 
 bool Folding::agrees_with(Rank peer, const Signature& theirs) {
-  if (theirs == signature_) return true;
+  if (signature_.agrees_with(theirs)) return true;
   fail(ErrorCode::invalid_argument, peer, signature_.difference(channel().rank(), peer, theirs));
   return false;
 }

@@ -174,6 +174,7 @@ class Receiver final : public Participant {
 
 void start_multicast_root(Setting setting, const std::vector<Rank>& receivers, Tag tag,
                           std::span<const std::byte> tile) {
+  setting.opening_tag = tag;
   std::make_shared<Root>(std::move(setting), receivers, tag, tile)->start();
 }
 

@@ -30,12 +30,14 @@ void refuse(Setting setting, std::string cause) {
 
 Operation::Operation(Setting setting)
     : setting_(std::move(setting)), own_tags_(setting_.registry->next_local_tags()) {
-  if (setting_.shared_tags) turn_.emplace(channel().id(), *setting_.shared_tags);
+  if (setting_.shared_tags) turn_.emplace(channel().id(), (*setting_.shared_tags)[0]);
+  if (setting_.opening_tag) turn_.emplace(channel().id(), *setting_.opening_tag);
 }
 
 void Operation::start() {
   // The node sees only the posts, so a drain must be told of the whole.
-  setting_.callback = detail::begin_work(channel(), std::move(setting_.callback));
+  setting_.callback =
+      detail::begin_work(channel(), std::move(setting_.callback), /*holds_drains=*/true, &alarm_);
   // A queue may run a callback before its post returns, so the guard is posted without the lock.
   // The claim keeps the operation from ending meanwhile.
   resumption_.claim.emplace(*this);
@@ -51,6 +53,7 @@ void Operation::start() {
   const bool has_posted = outstanding_ > 1;
   if (has_posted) resumption_.claim.reset();
   lock.unlock();
+  if (setting_.opening_tag) end_turn();
   // If nothing was posted, the callback still belongs on a worker.
   has_posted ? run_due_steps() : detail::push(channel(), resumption_);
 }
@@ -101,7 +104,15 @@ void Operation::Resumption::run() noexcept {
     // With no post of its own, only the guard can tell whether the channel is still open.
     self->awaits_guard_ = self->awaits_guard_ || self->outstanding_ == 1;
   });
+  if (self->setting_.opening_tag) self->end_turn();
   self->run_due_steps();
+}
+
+void Operation::end_turn() {
+  if (!turn_) return;
+  Job* const next = setting_.registry->leave(*turn_);
+  turn_.reset();
+  if (next != nullptr) detail::push(channel(), *next);
 }
 
 bool Operation::is_guard_due_for_cancel() {
@@ -188,9 +199,7 @@ void Operation::finish_if_due(std::unique_lock<std::mutex> lock) {
   lock.unlock();
   if (must_cancel) channel().cancel(guard);
   if (!has_finished) return;
-  if (Job* const next = turn_ ? setting_.registry->leave(*turn_) : nullptr) {
-    detail::push(channel(), *next);
-  }
+  if (setting_.shared_tags) end_turn();
   Callback callback = std::move(setting_.callback);
   callback(std::move(result_));
 }

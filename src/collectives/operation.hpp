@@ -25,6 +25,9 @@ struct Setting {
   Sources members;  ///< The loss of any of these fails the operation.
   /// Of an operation that all members number alike. Any other has only tags of its own.
   std::optional<TagBlock> shared_tags{};
+  /// Of an operation that begins with a receive from each of several ranks on this tag. Those of
+  /// two operations must not interleave, so each has the tag to itself while it begins.
+  std::optional<Tag> opening_tag{};
   std::string name;  ///< For errors and status reports.
   std::int32_t priority = 0;
   Callback callback;
@@ -156,6 +159,7 @@ class Operation : public std::enable_shared_from_this<Operation> {
     }
   }
 
+  void end_turn();
   void post_guard(bool needs_all);
   void handle_guard(const Completion& done, bool needs_all);
   /// True once for each guard, which the caller must then cancel.

@@ -6,8 +6,8 @@
 
 namespace landfall::collectives {
 
-Registry::Turn::Turn(ChannelId channel, TagBlock tags) {
-  Line own{{{channel, tags[0]}, nullptr}};
+Registry::Turn::Turn(ChannelId channel, Tag first_tag) {
+  Line own{{{channel, first_tag}, nullptr}};
   place_ = own.extract(own.begin());
 }
 

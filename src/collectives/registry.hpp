@@ -16,11 +16,11 @@ namespace landfall::collectives {
 /// to the next while operations are pending on it. Any thread may use it.
 class Registry {
  public:
-  /// A place in the line for one block of shared tags. It is made ahead, so that neither joining
-  /// the line nor leaving it allocates.
+  /// A place in the line for a tag, or a block of shared tags. It is made ahead, so that neither
+  /// joining the line nor leaving it allocates.
   class Turn {
    public:
-    Turn(ChannelId channel, TagBlock tags);
+    Turn(ChannelId channel, Tag first_tag);
 
    private:
     friend Registry;

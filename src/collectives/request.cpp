@@ -14,6 +14,13 @@ std::string_view name_of(Kind kind) {
   return index < names.size() ? names[index] : "something else";
 }
 
+bool Signature::agrees_with(const Signature& theirs) const {
+  const bool is_untyped = kind == Kind::all_gather && (combiner == 0 || theirs.combiner == 0);
+  return kind == theirs.kind && size_bytes == theirs.size_bytes &&
+         element_bytes == theirs.element_bytes && counts == theirs.counts &&
+         (combiner == theirs.combiner || is_untyped);
+}
+
 std::string Signature::difference(Rank self, Rank peer, const Signature& theirs) const {
   if (theirs.kind != kind) {
     return fmt::format("rank {} posted {} and rank {} posted {}", self, name_of(kind), peer,

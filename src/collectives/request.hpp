@@ -24,8 +24,9 @@ struct Signature {
   std::uint32_t combiner = 0;
   std::uint32_t counts = 0;  ///< Their checksum.
 
-  bool operator==(const Signature&) const = default;
-  /// Says how `theirs`, which is not equal to this, differs.
+  /// An all-gather of bytes has no `combiner`, and agrees with one of any type.
+  [[nodiscard]] bool agrees_with(const Signature& theirs) const;
+  /// Says how `theirs`, which does not agree with this, differs.
   [[nodiscard]] std::string difference(Rank self, Rank peer, const Signature& theirs) const;
 };
 

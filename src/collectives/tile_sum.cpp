@@ -196,6 +196,7 @@ class Contributor final : public TreeMember {
 
 void start_tile_sum(Setting setting, std::vector<Rank> contributors, Tag tag, Request request) {
   const Rank self = setting.channel.rank();
+  setting.opening_tag = TagBlock::for_offers(tag);
   std::make_shared<Owner>(std::move(setting), std::move(contributors), self, tag,
                           std::move(request))
       ->start();

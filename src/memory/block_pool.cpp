@@ -73,9 +73,26 @@ class BlockPool::Heap {
 
   void give(std::byte* data, std::size_t bytes) {
     const std::lock_guard lock(mutex_);
+    if (is_retired_) {
+      resident_.stop_using(
+          {data, round_up(bytes, bytes <= max_small_bytes ? alignment : page_bytes)});
+      return resident_.release_free_pages();
+    }
     if (bytes <= max_small_bytes) return add_spare(data, round_up(bytes, alignment));
     --large_blocks_;
     give_range(data, round_up(bytes, page_bytes));
+  }
+
+  /// Nothing may be taken afterwards, so free memory need not be listed.
+  void retire() {
+    const std::lock_guard lock(mutex_);
+    is_retired_ = true;
+    for (std::size_t bytes = alignment; bytes <= max_small_bytes; bytes += alignment) {
+      while (spares_[bytes / alignment] != nullptr)
+        resident_.stop_using({take_spare(bytes), bytes});
+    }
+    if (!slab_.empty()) resident_.stop_using(std::exchange(slab_, {}));
+    resident_.release_free_pages();
   }
 
  private:
@@ -223,6 +240,7 @@ class BlockPool::Heap {
   std::mutex mutex_;
   std::array<Spare*, max_small_bytes / alignment + 1> spares_{};
   std::size_t spare_count_ = 0;
+  bool is_retired_ = false;
   std::span<std::byte> slab_;
   Holes holes_;
   HolesBySize by_size_;
@@ -246,6 +264,8 @@ Block BlockPool::allocate(std::size_t size_bytes) {
   if (size_bytes == 0) return {};
   return {this, heap_->take(size_bytes), size_bytes};
 }
+
+void detail::keep_no_free_pages(BlockPool& pool) { pool.heap_->retire(); }
 
 Block::~Block() {
   if (pool_ != nullptr) pool_->heap_->give(data_, size_);

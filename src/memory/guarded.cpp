@@ -63,13 +63,46 @@ void resume_in_abandon_attempt(ucontext_t& context) {
 #endif
 }
 
+/// The same from inside the program's handler, which must not go on to take the fault for a crash.
+[[noreturn]] void jump_to_abandon_attempt(const ucontext_t& context) {
+#if defined(__x86_64__)
+  asm volatile("ldmxcsr %0; fldcw %1" ::"m"(context.uc_mcontext.fpregs->mxcsr),
+               "m"(context.uc_mcontext.fpregs->cwd));
+#endif
+  pthread_sigmask(SIG_SETMASK, &context.uc_sigmask, nullptr);
+  abandon_attempt();
+}
+
+/// Whether this thread has had the same fault, with the same registers, so often in a row that the
+/// program's handler cannot be mending it. That handler counts on this one to end the process.
+bool keeps_coming_back(const ucontext_t& context) {
+  constexpr unsigned most_repeats = 1000;
+  struct Last {
+    std::atomic<std::size_t> registers;
+    std::atomic<unsigned> repeats;
+  };
+  static constinit std::array<Last, 1024> by_thread{};
+#if defined(__x86_64__)
+  const auto& registers = context.uc_mcontext.gregs;
+#elif defined(__aarch64__)
+  const auto& registers = context.uc_mcontext.regs;
+#else
+  const auto& registers = context.uc_mcontext;
+#endif
+  const std::size_t hash =
+      std::hash<std::string_view>()({reinterpret_cast<const char*>(&registers), sizeof registers});
+  Last& last = by_thread[gettid() % by_thread.size()];
+  if (last.registers.exchange(hash) != hash) last.repeats = 0;
+  return ++last.repeats > most_repeats;
+}
+
 bool is_function(const struct sigaction& action) {
   return action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN;
 }
 
 /// Does what the kernel would have done without this handler, which has the same mask and flags as
-/// the previous one.
-void pass_on(Fault& fault, siginfo_t* info, void* context) {
+/// the previous one. If a later handler has called this one, that may yet mend the fault.
+void pass_on(Fault& fault, siginfo_t* info, void* context, bool is_called) {
   const struct sigaction previous = fault.previous;
   if (is_function(previous)) {
     if ((previous.sa_flags & SA_RESETHAND) != 0) fault.previous.sa_handler = SIG_DFL;
@@ -80,6 +113,7 @@ void pass_on(Fault& fault, siginfo_t* info, void* context) {
   const bool is_fault =
       info->si_code > 0 && !(fault.signal == SIGBUS && info->si_code == BUS_MCEERR_AO);
   if (previous.sa_handler == SIG_IGN && !is_fault) return;
+  if (is_called && is_fault && !keeps_coming_back(*static_cast<ucontext_t*>(context))) return;
   // It comes again as the handler returns, so a core dump shows the first place and cause.
   std::signal(fault.signal, SIG_DFL);
   if (syscall(SYS_rt_tgsigqueueinfo, getpid(), gettid(), fault.signal, info) != 0)
@@ -87,14 +121,44 @@ void pass_on(Fault& fault, siginfo_t* info, void* context) {
 }
 
 void handle_fault(int signal, siginfo_t* info, void* context) {
+  struct sigaction installed {};
+  sigaction(signal, nullptr, &installed);
+  const bool is_called = installed.sa_sigaction != handle_fault;
   const auto* const state = static_cast<const ThreadState*>(pthread_getspecific(state_key));
   const Attempt* const attempt = state != nullptr ? state->attempt.load() : nullptr;
+  siginfo_t unknown{};
+  if (!is_called && (installed.sa_flags & SA_SIGINFO) == 0) {
+    // `signal` has put this handler back, and so `info` is not filled in. A fault comes again.
+    installed.sa_flags |= SA_SIGINFO | SA_ONSTACK;
+    sigaction(signal, &installed, nullptr);
+    if (attempt != nullptr) return;
+    unknown.si_signo = signal;
+    info = &unknown;
+  }
   // A signal that was sent has no address, and nor has the fault of one that no page could have.
   if (attempt != nullptr && info->si_code > 0 &&
       (info->si_code == SI_KERNEL || attempt->guard.covers(info->si_addr))) {
+    if (is_called) jump_to_abandon_attempt(*static_cast<ucontext_t*>(context));
     return resume_in_abandon_attempt(*static_cast<ucontext_t*>(context));
   }
-  pass_on(*std::ranges::find(faults, signal, &Fault::signal), info, context);
+  pass_on(*std::ranges::find(faults, signal, &Fault::signal), info, context,
+          is_called && is_function(installed));
+}
+
+struct sigaction own_action_after(const struct sigaction& previous) {
+  struct sigaction own = previous;
+  own.sa_sigaction = handle_fault;
+  // Go's runtime insists on SA_ONSTACK, and a stack overflow leaves no other stack.
+  own.sa_flags = is_function(previous) ? (previous.sa_flags & ~SA_RESETHAND) | SA_SIGINFO
+                                       : SA_SIGINFO | SA_ONSTACK | SA_RESTART;
+  return own;
+}
+
+/// If the program has set another since `seen`, that stays.
+void replace_handler(int signal, const struct sigaction& seen, const struct sigaction& own) {
+  struct sigaction replaced {};
+  sigaction(signal, &own, &replaced);
+  if (replaced.sa_handler != seen.sa_handler) sigaction(signal, &replaced, nullptr);
 }
 
 /// Landfall may be part of a library that the program unloads. At an exit, open nodes stop first.
@@ -150,13 +214,17 @@ void catch_faults() {
     // A later handler may pass signals on to this one, which would pass them back for ever.
     if (std::exchange(fault.was_caught, true) && is_function(current)) continue;
     fault.previous = current;
-    struct sigaction own = current;
-    own.sa_sigaction = handle_fault;
-    // Go's runtime insists on SA_ONSTACK, and a stack overflow leaves no other stack.
-    own.sa_flags = is_function(current) ? (current.sa_flags & ~SA_RESETHAND) | SA_SIGINFO
-                                        : SA_SIGINFO | SA_ONSTACK | SA_RESTART;
-    sigaction(fault.signal, &own, nullptr);
+    replace_handler(fault.signal, current, own_action_after(current));
   }
+}
+
+void catch_faults_again() {
+  const auto is_unhandled = [](const Fault& fault) {
+    struct sigaction current {};
+    sigaction(fault.signal, nullptr, &current);
+    return !is_function(current);
+  };
+  if (has_state_key && std::ranges::any_of(faults, is_unhandled)) catch_faults();
 }
 
 /// A vector instruction may name the start of the cache line that it was to read part of.

@@ -14,6 +14,8 @@ namespace landfall::memory {
 /// Handles SIGSEGV and SIGBUS from now on, and passes on all but those of a guarded access. It
 /// leaves alone a handler that the program has set since an earlier call.
 void catch_faults();
+/// The same, but only if the default action is back, and otherwise without a lock.
+void catch_faults_again();
 
 /// The memory in which a fault is expected. One anywhere else is a bug, or a signal handler's.
 class Guard {

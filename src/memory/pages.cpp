@@ -31,16 +31,6 @@ bool is_part_resident(const iovec& part) {
   return true;
 }
 
-constexpr std::uintptr_t huge_bytes = 2 << 20;
-
-/// For the whole pages of that size within `memory`.
-void advise(std::span<std::byte> memory, std::uintptr_t page_size, int advice) {
-  void* start = memory.data();
-  std::size_t bytes = memory.size();
-  if (std::align(page_size, page_size, start, bytes) != nullptr)
-    madvise(start, bytes - bytes % page_size, advice);
-}
-
 }  // namespace
 
 bool touch_pages(std::span<const iovec> memory, Access access) {
@@ -64,12 +54,13 @@ bool touch_pages(std::span<const iovec> memory, Access access) {
   });
 }
 
-void populate(std::span<std::byte> part, std::span<std::byte> buffer) {
+void populate(std::span<std::byte> part) {
   // An allocator may have touched either end.
   if (is_part_resident({&part[part.size() / 2], 1})) return;
-  // The advice splits a mapping, and a process may have only so many.
-  if (buffer.size() >= 2 * huge_bytes) advise(buffer, huge_bytes, MADV_HUGEPAGE);
-  advise(part, page_bytes(), MADV_POPULATE_WRITE);
+  void* start = part.data();
+  std::size_t bytes = part.size();
+  if (std::align(page_bytes(), page_bytes(), start, bytes) != nullptr)
+    madvise(start, bytes - bytes % page_bytes(), MADV_POPULATE_WRITE);
 }
 
 /// Each part costs a system call.

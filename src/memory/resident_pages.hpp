@@ -32,6 +32,10 @@ class ResidentPages {
   }
   /// Gives back what a free range has of the huge pages that it shares with blocks.
   void release_edges(std::span<std::byte> hole) noexcept;
+  void release_free_pages() noexcept {
+    most_bytes_ = 0;
+    release_surplus();
+  }
 
  private:
   using SmallPages = std::bitset<huge_page_bytes / page_bytes>;

@@ -42,9 +42,7 @@ class Movers final : public protocol::BulkHost {
 
   void unlocked(absl::FunctionRef<void()> work) override;
   bool touch_pages(std::span<const iovec> memory, protocol::Access access) override;
-  void populate(std::span<std::byte> part, std::span<std::byte> buffer) override {
-    memory::populate(part, buffer);
-  }
+  void populate(std::span<std::byte> part) override { memory::populate(part); }
   bool replace_mover(protocol::LoopIndex loop) override;
   void wake(protocol::LoopIndex loop) override { to_wake_.set(loop); }
   void tell_engine(EngineNotice notice) override;

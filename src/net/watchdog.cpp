@@ -1,5 +1,6 @@
 #include "net/watchdog.hpp"
 
+#include "memory/guarded.hpp"
 #include "net/progress_thread.hpp"
 #include "os/elapsed_clock.hpp"
 
@@ -22,6 +23,11 @@ Watchdog::Watchdog(const protocol::Config& config, protocol::SharedState& shared
 void Watchdog::look() {
   protocol::CopyWatch& watch = shared_.copy_watch;
   const protocol::Time now = os::ElapsedClock::now();
+  if (now >= next_look_at_handlers_) {
+    next_look_at_handlers_ = now + pace_ / 2;
+    // A library that ends may put back the default action, which it found before the join.
+    memory::catch_faults_again();
+  }
   if (has_stand_in_) {
     troubled_at_ = now;
   } else if (watch.is_calm()) {

@@ -32,6 +32,7 @@ class Watchdog {
   protocol::SharedState& shared_;
   const Placement cores_;
   Function<void(protocol::Operation&)> stand_in_;
+  protocol::Time next_look_at_handlers_{};
   protocol::Time troubled_at_{};  ///< The doubt, or the last sight of a stand-in.
   std::atomic<bool> has_stand_in_{false};
   std::atomic<bool> is_stopping_{false};

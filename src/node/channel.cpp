@@ -142,20 +142,23 @@ void hurry(const Channel& channel, OperationId receive, std::int32_t priority) {
   });
 }
 
-Callback begin_work(const Channel& channel, Callback callback, bool holds_drains) {
+Callback begin_work(const Channel& channel, Callback callback, bool holds_drains,
+                    const std::atomic<bool>* alarm) {
   const std::shared_ptr<Core>& core = Inside::core_of(channel);
+  const protocol::Hold terms{.borrows_buffer = true,
+                             .holds_drains = holds_drains,
+                             .channel = channel.id(),
+                             .alarm = callback ? nullptr : alarm};
   // The hold keeps the core.
-  return
-      [hold = Hold(core, /*borrows_buffer=*/true, channel.id(), holds_drains), &loop = core->loop,
-       id = channel.id(), callback = std::move(callback)](Completion done) mutable {
-        if (!callback) return hold.end(std::move(done.error));
-        hold.end({});  // First, as for a plain post: the callback itself may wait for a drain.
-        if (done.ok()) return callback(std::move(done));
-        if (calls_for_next_view(done.error.code))
-          bootstrap::leave_note(bootstrap::Note::lost_a_peer);
-        // A collective's failure can come with the success of its last step.
-        tell_of_failure(loop.unheard_failures(), id, [&] { callback(std::move(done)); });
-      };
+  return [hold = Hold(core, terms), &loop = core->loop, id = channel.id(),
+          callback = std::move(callback)](Completion done) mutable {
+    if (!callback) return hold.end(std::move(done.error));
+    hold.end({});  // First, as for a plain post: the callback itself may wait for a drain.
+    if (done.ok()) return callback(std::move(done));
+    if (calls_for_next_view(done.error.code)) bootstrap::leave_note(bootstrap::Note::lost_a_peer);
+    // A collective's failure can come with the success of its last step.
+    tell_of_failure(loop.unheard_failures(), id, [&] { callback(std::move(done)); });
+  };
 }
 
 void push(const Channel& channel, Job& job) { push(channel, Batch(&job)); }
@@ -200,6 +203,8 @@ std::uint64_t host_of(const Channel& channel) {
 std::shared_ptr<void>& store_state_of(const Channel& channel) {
   return Inside::core_of(channel)->store_state;
 }
+
+Sources members_of(const Channel& channel) { return Inside::core_of(channel)->members(); }
 
 std::uint32_t generation_of(const Channel& channel) { return Inside::core_of(channel)->generation; }
 
@@ -282,7 +287,7 @@ OperationId Channel::on_offer(TagRange tags, OfferHandler handler, Callback ende
 }
 
 DrainHold Channel::hold_drains() const {
-  return DrainHold(std::make_shared<detail::Hold>(core_, /*borrows_buffer=*/false));
+  return DrainHold(std::make_shared<detail::Hold>(core_, protocol::Hold{}));
 }
 
 void Channel::supply_buffer(OperationId send, std::span<const ConstBuffer> pieces) const {

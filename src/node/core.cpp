@@ -223,6 +223,23 @@ void Core::close() {
   std::call_once(joined_, [this] { thread_.join(); });
 }
 
+void Core::note_alarms() {
+  struct Note final : net::Command {
+    void apply(protocol::Engine& engine) override { engine.ledger().note_alarms(); }
+  } note;
+  loop.post(note);  // The loop has ended, so it runs inside the call.
+}
+
+Sources Core::members() {
+  const std::lock_guard lock(members_mutex_);
+  return members_;
+}
+
+void Core::set_members(const std::vector<Rank>& members) {
+  const std::lock_guard lock(members_mutex_);
+  members_ = members.size() == size ? Sources::any() : Sources::of(members);
+}
+
 void Core::insist_on_no_unheard_failure() {
   end_process_over(loop.unheard_failures()->take(), rank);
 }

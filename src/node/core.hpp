@@ -33,6 +33,8 @@ class Core : public std::enable_shared_from_this<Core> {
 
   /// It allocates nothing, since a node may be destroyed by the unwinding from a std::bad_alloc.
   void close();
+  /// Once it has closed, adds the collectives that are bound to fail to the unheard failures.
+  void note_alarms();
   /// Ends the process if a send has failed and the program has not been told.
   void insist_on_no_unheard_failure();
 
@@ -49,6 +51,10 @@ class Core : public std::enable_shared_from_this<Core> {
   void command(Function<void(protocol::Engine&)> work);
   /// False if it has been refused. Unless it has matched already, it keeps its place on its tag.
   bool validate(Draft& operation, bool has_matched = false);
+
+  /// What `Sources::any()` stands for: the members of the newest view, if that leaves a rank out.
+  Sources members();
+  void set_members(const std::vector<Rank>& members);
 
   const Rank rank;
   const Rank size;
@@ -68,6 +74,8 @@ class Core : public std::enable_shared_from_this<Core> {
   net::ControlLoop loop;
 
  private:
+  std::mutex members_mutex_;
+  Sources members_ = Sources::any();
   Gaps gaps_{loop};
   Observers observers_{loop};
   os::Thread thread_;

@@ -24,11 +24,9 @@ struct Hold::Entry final : net::Command {
   Error unheard;
 };
 
-Hold::Hold(std::shared_ptr<Core> core, bool borrows_buffer, ChannelId channel, bool holds_drains)
+Hold::Hold(std::shared_ptr<Core> core, const protocol::Hold& terms)
     : core_(std::move(core)), entry_(new Entry) {
-  entry_->beginning.hold.borrows_buffer = borrows_buffer;
-  entry_->beginning.hold.channel = channel;
-  entry_->beginning.hold.holds_drains = holds_drains;
+  entry_->beginning.hold = terms;
   core_->loop.post(entry_->beginning);
 }
 

@@ -3,7 +3,10 @@
 #include <memory>
 
 #include "landfall/error.hpp"
-#include "landfall/types.hpp"
+
+namespace landfall::protocol {
+struct Hold;
+}
 
 namespace landfall::detail {
 
@@ -12,9 +15,7 @@ class Core;
 /// Keeps later drains waiting until it ends. Any thread may make or end one.
 class Hold {
  public:
-  /// If `borrows_buffer` is set, drains wait for it even after the node has closed.
-  Hold(std::shared_ptr<Core> core, bool borrows_buffer, ChannelId channel = 0,
-       bool holds_drains = true);
+  Hold(std::shared_ptr<Core> core, const protocol::Hold& terms);
   Hold(Hold&& other) noexcept;
   Hold& operator=(Hold&&) = delete;
   ~Hold() { end({}); }

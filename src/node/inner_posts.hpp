@@ -55,8 +55,9 @@ void hurry(const Channel& channel, OperationId receive, std::int32_t priority);
 
 /// Holds drains until the callback returned is called, for work that borrows a buffer from now on.
 /// Until then it fails an `exit(0)`, even without `holds_drains`. With no callback, its failure is
-/// reported as a send's is.
-Callback begin_work(const Channel& channel, Callback callback, bool holds_drains = true);
+/// reported as a send's is, and `close` reports it early if `alarm` is set.
+Callback begin_work(const Channel& channel, Callback callback, bool holds_drains = true,
+                    const std::atomic<bool>* alarm = nullptr);
 /// Hands a job to the node's workers, even if the program's queue object has been destroyed.
 void push(const Channel& channel, Job& job);
 void push(const Channel& channel, Batch jobs);
@@ -74,6 +75,8 @@ Clock::duration warn_after_of(const Channel& channel);
 std::uint64_t host_of(const Channel& channel);
 /// What all the stores of one node share.
 std::shared_ptr<void>& store_state_of(const Channel& channel);
+/// What `Sources::any()` stands for now. It is that itself unless a view has left a rank out.
+Sources members_of(const Channel& channel);
 std::uint32_t generation_of(const Channel& channel);
 /// What all the collectives of one node share. The first of them, made while joining, sets it.
 std::shared_ptr<void>& collectives_state_of(const Channel& channel);

@@ -103,6 +103,7 @@ std::unique_ptr<IdleWait> Node::make_idle_wait() const {
 Error Node::close() const {
   const auto core = core_;  // One of the last callbacks may destroy this node.
   core->close();
+  if (!core->loop.is_own_thread()) core->note_alarms();
   const auto [sends, first] = core->loop.unheard_failures()->take();
   if (sends == 0) return {};
   Error error{first->code, first->text};

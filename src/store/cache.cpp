@@ -4,14 +4,26 @@
 
 namespace landfall::store {
 
+namespace {
+
+/// The pool gives a block of over two pages whole ones.
+std::uint64_t padding_of(std::uint64_t size) {
+  constexpr std::uint64_t page = 4 << 10;
+  return size > 2 * page ? (page - size % page) % page : 0;
+}
+
+}  // namespace
+
 struct Cache::Memory {
   Memory(Cache& own_cache, std::uint64_t size)
       : cache(own_cache), pool(cache.pool_), block(pool->allocate(size)) {
     cache.used_bytes_ += charge_for(size);
+    cache.padding_bytes_ += padding_of(size);
   }
   Memory(const Memory&) = delete;
   ~Memory() {
     cache.used_bytes_ -= charge_for(block.size());
+    cache.padding_bytes_ -= padding_of(block.size());
     cache.on_room_();
   }
 
@@ -30,8 +42,9 @@ std::shared_ptr<BlockPool> Cache::make_pool(const StoreOptions& options) {
 void Cache::set_limits(const StoreOptions& options, std::shared_ptr<BlockPool> pool) {
   capacity_ = options.cache_bytes;
   max_unpinned_bytes_ = options.unpinned_bytes;
-  pool_ = std::move(pool);
+  const std::shared_ptr<BlockPool> old = std::exchange(pool_, std::move(pool));
   make_room(0);
+  if (old.use_count() > 1) detail::keep_no_free_pages(*old);
 }
 
 Cache::Entry* Cache::find(const Edition& edition) {
@@ -45,7 +58,13 @@ bool Cache::has_whole(const Edition& edition) const {
 }
 
 bool Cache::make_room(std::uint64_t bytes, std::span<const Edition> spared) {
-  for (auto next = unpinned_.begin(); next != unpinned_.end() && used_bytes_ + bytes > capacity_;) {
+  // Padding beyond the pool's slack evicts blocks. It keeps no get out, since a program sets the
+  // cap by the sizes of the blocks that it must pin together.
+  const auto is_too_full = [&] {
+    return used_bytes_ + bytes + padding_bytes_ - std::min(padding_bytes_, capacity_ / 16) >
+           capacity_;
+  };
+  for (auto next = unpinned_.begin(); next != unpinned_.end() && is_too_full();) {
     if (std::ranges::binary_search(spared, *next)) {
       ++next;
     } else {

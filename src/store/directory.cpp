@@ -37,14 +37,10 @@ void Directory::handle(Rank source, const Ask& ask) {
 }
 
 void Directory::grant(Rank rank, const Ask& ask, std::uint64_t version) {
-  const Pinned block = uploads_.find(version);
+  Pinned block = uploads_.find(version);
   const Grant grant{ask.id, ask.key, uploads_.edition_of(version), block.size()};
-  if (block.size() > max_inline_bytes || rank == peers_.self().rank)
-    return peers_.tell(rank, grant);
-  peers_.tell(rank, grant, block, [this, rank, grant, block](const Completion& sent) {
-    // The block's memory is bad. The rank hears that cause when it tries to fetch the block.
-    if (sent.error.code == ErrorCode::invalid_argument) peers_.tell(rank, grant);
-  });
+  const bool is_inline = block.size() <= max_inline_bytes && rank != peers_.self().rank;
+  peers_.tell_in_turn(rank, ask.priority, {grant, is_inline ? std::move(block) : Pinned()});
 }
 
 void Directory::add_to(StoreSnapshot& snapshot) const {

@@ -10,7 +10,6 @@ namespace {
 /// These keep each step short, and let all gets fail in time.
 constexpr std::size_t most_blocks_in_a_get = 1U << 16;
 constexpr std::size_t most_pending_blocks = max_pending_operations / 4;
-constexpr std::size_t most_parts_in_a_step = 1000;
 
 }  // namespace
 
@@ -28,7 +27,9 @@ Gets::Gets(Host& host, Peers& peers, const Uploads& uploads, Downloads& download
       uploads_(uploads),
       downloads_(downloads),
       cache_([this](const Edition& edition) { downloads_.drop(edition); },
-             [this] { review_line_later(); }) {}
+             [this] { review_line_later(); }) {
+  peers_.set_ask_check([this](Rank owner, const Ask& ask) { return is_unanswered(owner, ask); });
+}
 
 void Gets::start(GetId id, std::span<const BlockName> blocks, std::int32_t priority,
                  Store::GetAllCallback done, std::uint64_t sent_ask) {
@@ -57,12 +58,14 @@ void Gets::ask(Get& get, std::uint64_t sent_ask) {
     part.watch = peers_.watch(part.name.owner);
     part.ask = sent_ask != 0 ? sent_ask : peers_.next_id();
     asks_.emplace(ask_of(part), std::pair(get.id, index++));
-    if (sent_ask == 0) peers_.tell(part.name.owner, Ask{part.ask, part.name.key});
+    if (sent_ask == 0)
+      peers_.tell_in_turn(part.name.owner, get.priority,
+                          {Ask{part.ask, part.name.key, get.priority}});
   }
 }
 
 void Gets::send_first_ask(Rank owner, const Ask& ask) {
-  peers_.tell(owner, ask, {}, [this, owner, ask](const Completion& sent) {
+  peers_.ask_at_once(owner, ask, [this, owner, ask](const Completion& sent) {
     if (!sent.ok()) repeat_later(owner, ask);
   });
 }
@@ -71,15 +74,16 @@ void Gets::send_first_ask(Rank owner, const Ask& ask) {
 /// never sees. Its answer could also pass the step that starts the get.
 void Gets::repeat_later(Rank owner, const Ask& ask) {
   host_.after({}, [this, owner, ask] {
-    if (asks_.contains({owner, bucket_of(ask.key), ask.id})) peers_.tell(owner, ask);
+    if (is_unanswered(owner, ask)) peers_.tell(owner, ask);
   });
 }
 
 void Gets::handle(Rank source, const AskAgain& again) {
   const auto end = asks_.upper_bound({source, again.bucket, UINT64_MAX});
   for (auto next = asks_.lower_bound({source, again.bucket, 0}); next != end; ++next) {
-    const Part& part = gets_.at(next->second.first).parts[next->second.second];
-    peers_.tell(source, Ask{part.ask, part.name.key});
+    const Get& get = gets_.at(next->second.first);
+    const Part& part = get.parts[next->second.second];
+    peers_.tell(source, Ask{part.ask, part.name.key, get.priority});
   }
 }
 
@@ -90,17 +94,10 @@ void Gets::handle(Rank source, const Grant& grant, std::span<const std::byte> pa
   Part& part = get.parts[answered.mapped().second];
   part.edition = grant.edition;
   part.size = grant.size;
-  if (source == peers_.self().rank) {
-    part.own = uploads_.find(grant.edition.version);
-    if (!part.own) {  // It has been withdrawn since.
-      reset(get);
-      return ask(get);
-    }
-  } else if (payload.size() == grant.size) {
-    keep_small_block(grant.edition, payload);
-  }
+  if (!is_own(part) && payload.size() == grant.size) keep_small_block(grant.edition, payload);
   if (--get.ungranted > 0) return;
-  for (const Part& each : get.parts) ++by_edition_[{each.edition, get.id}];
+  for (const Part& each : get.parts)
+    ++by_edition_.try_emplace({each.edition, get.id}, Sharer{&get}).first->second.parts;
   admit(get, /*has_heard_owner=*/true);
 }
 
@@ -119,8 +116,8 @@ void Gets::keep_small_block(const Edition& edition, std::span<const std::byte> b
 
 void Gets::handle_download(const Edition& edition, const Error& error) {
   if (!error) cache_.find(edition)->is_whole = true;
-  for (const GetId id : gets_of(edition)) {
-    Get& get = gets_.at(id);
+  for (const Sharer& sharer : gets_of(edition)) {
+    Get& get = *sharer.get;
     if (get.need) continue;
     if (error.code == ErrorCode::rejected) {
       reset(get);
@@ -128,19 +125,19 @@ void Gets::handle_download(const Edition& edition, const Error& error) {
     } else if (error) {
       fail(get, std::ranges::find(get.parts, edition, &Part::edition)->name, error);
     } else {
-      get.missing -= by_edition_.at({edition, id});
+      get.missing -= sharer.parts;
       if (get.missing == 0) succeed(get);
     }
   }
 }
 
-std::vector<GetId> Gets::gets_of(const Edition& edition) const {
-  std::vector<GetId> ids;
+std::vector<Gets::Sharer> Gets::gets_of(const Edition& edition) const {
+  std::vector<Sharer> sharers;
   for (auto next = by_edition_.lower_bound({edition, GetId::none});
        next != by_edition_.end() && next->first.first == edition; ++next) {
-    ids.push_back(next->first.second);
+    sharers.push_back(next->second);
   }
-  return ids;
+  return sharers;
 }
 
 void Gets::handle_loss(Rank rank, const Error& error) {
@@ -157,7 +154,7 @@ void Gets::doom_all(const Error& error) {
 void Gets::handle_end(const Error& error) {
   asks_.clear();
   doom_all(error);
-  if (next_to_sweep_) sweep(SIZE_MAX);
+  while (next_to_sweep_) sweep(SIZE_MAX);
 }
 
 const Error* Gets::loss_of(const Get& get, const Part& part) const {
@@ -172,13 +169,18 @@ bool Gets::is_doomed(const Get& get) const {
          });
 }
 
+/// A sweep goes on to its end first, or a stream of losses would keep it among the oldest gets.
 void Gets::begin_sweep() {
-  if (!std::exchange(next_to_sweep_, GetId::none)) sweep(most_parts_in_a_step);
+  must_sweep_again_ = next_to_sweep_.has_value();
+  if (must_sweep_again_) return;
+  next_to_sweep_ = GetId::none;
+  sweep(most_parts_in_a_step);
 }
 
 /// Fails the doomed gets, and leaves those beyond `most_parts` for a later turn.
 void Gets::sweep(std::size_t most_parts) {
   auto next = gets_.lower_bound(*std::exchange(next_to_sweep_, std::nullopt));
+  const std::size_t before = gets_.size();
   for (std::size_t parts = 0; next != gets_.end() && parts < most_parts;) {
     Get& get = (next++)->second;
     parts += get.parts.size();
@@ -188,8 +190,9 @@ void Gets::sweep(std::size_t most_parts) {
     lost != get.parts.end() ? fail(get, lost->name, *loss_of(get, *lost))
                             : fail(get, get.parts.front().name, closing_.error);
   }
-  if (next == gets_.end()) return;
-  next_to_sweep_ = next->first;
+  is_failing_ = next != gets_.end() && gets_.size() < before;
+  if (next == gets_.end() && !std::exchange(must_sweep_again_, false)) return;
+  next_to_sweep_ = next != gets_.end() ? next->first : GetId::none;
   host_.after({}, [this] {
     if (next_to_sweep_) sweep(most_parts_in_a_step);
   });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <atomic>
 #include <map>
@@ -55,13 +56,15 @@ class Gets {
   [[nodiscard]] std::optional<std::chrono::milliseconds> quiet_for() const;
 
  private:
+  static constexpr std::size_t most_parts_in_a_step = 1000;
+
   struct Part {
     BlockName name;
     std::uint64_t ask = 0;
     Peers::Watch watch{};  ///< On the owner.
     Edition edition{};
     std::uint64_t size = 0;
-    Pinned own{};  ///< The block, if this rank is its owner.
+    Pinned own{};  ///< The block, if this rank is its owner, once the get has room.
     bool is_pinned = false;
   };
   /// Fails the gets that were started before it. They may wait some steps for their turn.
@@ -69,6 +72,8 @@ class Gets {
     std::uint64_t last_order = 0;
     Error error;
   };
+  /// In the line: the priority, negated, and the id.
+  using Place = std::pair<std::int64_t, GetId>;
   struct Get {
     GetId id;
     std::int32_t priority = 0;
@@ -79,10 +84,14 @@ class Gets {
     std::size_t ungranted = 0;
     std::size_t missing = 0;  ///< The parts that are pinned, and not whole yet.
     /// While it is in line: how many more bytes it would pin, at its last try.
-    std::optional<std::multiset<std::uint64_t>::iterator> need{};
+    std::optional<std::uint64_t> need{};
   };
   /// The owner, the bucket of the key, and the ask's id.
   using AskName = std::tuple<Rank, std::uint64_t, std::uint64_t>;
+  struct Sharer {
+    Get* get = nullptr;
+    std::size_t parts = 0;  ///< That name the edition.
+  };
   struct Demand {
     std::uint64_t total = 0;
     std::uint64_t unpinned = 0;
@@ -92,11 +101,15 @@ class Gets {
   static AskName ask_of(const Part& part) {
     return {part.name.owner, bucket_of(part.name.key), part.ask};
   }
-  static std::pair<std::int64_t, GetId> place_of(const Get& get) {
-    return {-std::int64_t{get.priority}, get.id};
+  [[nodiscard]] bool is_own(const Part& part) const {
+    return part.name.owner == peers_.self().rank;
   }
+  static Place place_of(const Get& get) { return {-std::int64_t{get.priority}, get.id}; }
 
   void ask(Get& get, std::uint64_t sent_ask = 0);
+  [[nodiscard]] bool is_unanswered(Rank owner, const Ask& ask) const {
+    return asks_.contains({owner, bucket_of(ask.key), ask.id});
+  }
   void repeat_later(Rank owner, const Ask& ask);
   void warn_later();
   void warn_of_old_gets();
@@ -108,10 +121,13 @@ class Gets {
   void admit(Get& get, bool has_heard_owner);
   bool reserve(Get& get, const Demand& demand);
   void fetch(Get& get, Part& part);
+  bool pin_own_blocks(Get& get);
+  void enter_line(Get& get, std::uint64_t need);
   void leave_line(Get& get);
   void review_line_later();
   void review_line();
-  [[nodiscard]] std::vector<GetId> gets_of(const Edition& edition) const;
+  Get* next_that_may_fit();
+  [[nodiscard]] std::vector<Sharer> gets_of(const Edition& edition) const;
 
   void handle_download(const Edition& edition, const Error& error);
   void unpin(Get& get);
@@ -133,17 +149,20 @@ class Gets {
   std::map<GetId, Get> gets_;
   /// With the get and the index of its part.
   absl::btree_map<AskName, std::pair<GetId, std::size_t>> asks_;
-  /// The editions of the gets that have all their grants, with how many parts name each.
-  std::map<std::pair<Edition, GetId>, std::size_t> by_edition_;
+  /// The editions of the gets that have all their grants.
+  absl::btree_map<std::pair<Edition, GetId>, Sharer> by_edition_;
   std::map<Rank, Doom> losses_;
   Doom closing_;
   std::optional<GetId> next_to_sweep_;
+  bool must_sweep_again_ = false;  ///< A doom has come since the sweep began.
   std::size_t parts_ = 0;
-  std::set<std::pair<std::int64_t, GetId>> line_;
+  std::set<Place> line_;
   std::atomic<bool> has_line_ = false;
-  std::multiset<std::uint64_t> needs_;
+  absl::btree_set<std::pair<std::uint64_t, Place>> by_need_;
   std::uint64_t started_ = 0;
   std::optional<Clock::time_point> last_completed_at_;
+  std::uint64_t sharers_visited_ = 0;
+  bool is_failing_ = false;  ///< The sweep's last step failed gets, and another step follows.
   bool is_review_due_ = false;
   bool is_warning_due_ = false;
   Clock::time_point warned_until_{};  ///< The gets posted before it have had their warning.

@@ -13,7 +13,7 @@ Gets::Demand Gets::demand_of(const Get& get) {
   Demand demand;
   std::set<Edition> counted;
   for (const Part& part : get.parts) {
-    if (part.own || !counted.insert(part.edition).second) continue;
+    if (is_own(part) || !counted.insert(part.edition).second) continue;
     const Cache::Entry* const entry = cache_.find(part.edition);
     const std::uint64_t charge = Cache::charge_for(part.size);
     demand.total += charge;
@@ -24,8 +24,8 @@ Gets::Demand Gets::demand_of(const Get& get) {
 }
 
 void Gets::admit(Get& get, bool has_heard_owner) {
-  if (is_doomed(get)) return;
   leave_line(get);
+  if (is_doomed(get)) return;
   const Demand demand = demand_of(get);
   if (demand.total > cache_.capacity()) {
     return fail(get, get.parts.front().name,
@@ -34,15 +34,14 @@ void Gets::admit(Get& get, bool has_heard_owner) {
                              get.parts.size() > 1 ? " with the blocks that go with it" : "",
                              cache_.capacity())});
   }
-  if (!reserve(get, demand)) {
-    line_.insert(place_of(get));
-    has_line_ = true;
-    get.need = needs_.insert(demand.unpinned);
-    return;
+  if (!reserve(get, demand)) return enter_line(get, demand.unpinned);
+  if (!pin_own_blocks(get)) {
+    reset(get);
+    return ask(get);
   }
   for (Part& part : get.parts) {
     try {
-      if (!part.own) fetch(get, part);
+      if (!is_own(part)) fetch(get, part);
     } catch (const std::bad_alloc&) {
       return fail(get, part.name, {ErrorCode::no_room, "there is no memory for the block"});
     }
@@ -51,6 +50,16 @@ void Gets::admit(Get& get, bool has_heard_owner) {
   if (has_heard_owner) return succeed(get);
   reset(get);
   ask(get);
+}
+
+/// False if one has been withdrawn since its grant. A get that still waits must not hold it back.
+bool Gets::pin_own_blocks(Get& get) {
+  for (Part& part : get.parts) {
+    if (!is_own(part)) continue;
+    part.own = uploads_.find(part.edition.version);
+    if (!part.own) return false;
+  }
+  return true;
 }
 
 /// Makes room for the blocks that the cache lacks. If it can, the caller pins them all.
@@ -63,13 +72,20 @@ bool Gets::reserve(Get& get, const Demand& demand) {
   if (!cache_.make_room(demand.absent, wanted)) return false;
 
   // Those in line that share a block which is pinned from now on need less than they did.
-  for (const Edition& edition : wanted) {
+  std::map<Edition, std::uint64_t> sizes;
+  if (!line_.empty()) {
+    for (const Part& part : get.parts) sizes.emplace(part.edition, part.size);
+  }
+  for (const auto& [edition, size] : sizes) {
     const Cache::Entry* const entry = cache_.find(edition);
     if (edition.owner == peers_.self().rank || (entry != nullptr && entry->pins > 0)) continue;
-    for (const GetId id : gets_of(edition)) {
-      auto& need = gets_.at(id).need;
-      if (!need) continue;
-      needs_.erase(std::exchange(*need, needs_.insert(0)));
+    for (const Sharer& each : gets_of(edition)) {
+      Get& sharer = *each.get;
+      ++sharers_visited_;
+      if (sharer.need.value_or(0) == 0) continue;
+      by_need_.erase({*sharer.need, place_of(sharer)});
+      *sharer.need -= std::min(*sharer.need, Cache::charge_for(size));
+      by_need_.emplace(*sharer.need, place_of(sharer));
       review_line_later();
     }
   }
@@ -104,9 +120,16 @@ void Gets::unpin(Get& get) {
   }
 }
 
+void Gets::enter_line(Get& get, std::uint64_t need) {
+  get.need = need;
+  line_.insert(place_of(get));
+  by_need_.emplace(need, place_of(get));
+  has_line_ = true;
+}
+
 void Gets::leave_line(Get& get) {
   if (!get.need) return;
-  needs_.erase(*std::exchange(get.need, std::nullopt));
+  by_need_.erase({*std::exchange(get.need, std::nullopt), place_of(get)});
   line_.erase(place_of(get));
   has_line_ = !line_.empty();
 }
@@ -116,13 +139,39 @@ void Gets::review_line_later() {
   host_.defer([this] { review_line(); });
 }
 
-void Gets::review_line() {
-  is_review_due_ = false;
-  for (auto next = line_.begin();
-       next != line_.end() && *needs_.begin() <= cache_.unpinned_capacity();) {
-    Get& get = gets_.at((next++)->second);
-    if (**get.need <= cache_.unpinned_capacity()) admit(get, /*has_heard_owner=*/false);
+/// The first near the head of the line, or else the one that needs least. To look further for the
+/// first would walk the whole line for each block that is let go.
+Gets::Get* Gets::next_that_may_fit() {
+  constexpr std::size_t most_passed = 64;
+  const std::uint64_t room = cache_.unpinned_capacity();
+  if (line_.empty() || by_need_.begin()->first > room) return nullptr;
+  auto next = line_.begin();
+  for (std::size_t passed = 0; passed < most_passed; ++passed, ++next) {
+    if (Get& get = gets_.at(next->second); *get.need <= room) return &get;
   }
+  return &gets_.at(by_need_.begin()->second.second);
+}
+
+void Gets::review_line() {
+  // Failing goes first. To admit a part takes far longer than to visit one.
+  constexpr std::size_t visits_per_part = 16;
+  const std::uint64_t end = sharers_visited_ + most_parts_in_a_step;
+  for (std::size_t parts = 0; !is_failing_ && sharers_visited_ + parts * visits_per_part < end;) {
+    Get* const get = next_that_may_fit();
+    is_review_due_ = get != nullptr;
+    if (!is_review_due_) return;
+    parts += get->parts.size();
+    const GetId id = get->id;
+    admit(*get, /*has_heard_owner=*/false);
+    // Its room is still taken by evicted blocks, and the end of each brings another review.
+    const auto waiting = gets_.find(id);
+    if (waiting != gets_.end() && waiting->second.need &&
+        *waiting->second.need <= cache_.unpinned_capacity()) {
+      is_review_due_ = false;
+      return;
+    }
+  }
+  host_.after({}, [this] { review_line(); });
 }
 
 }  // namespace landfall::store

@@ -43,6 +43,7 @@ void Machine::handle_end(const Error& error) {
   end_ = error;
   gets_.handle_end(error);
   close(error);
+  peers_.drop_waiting();
   uploads_.clear();
   downloads_.clear(error);
 }

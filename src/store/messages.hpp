@@ -28,6 +28,8 @@ struct Edition {
 struct Ask {
   std::uint64_t id;
   BlockKey key;
+  std::int32_t priority = 0;
+  std::uint32_t unused = 0;
 };
 /// Takes back an `Ask`.
 struct Forget {

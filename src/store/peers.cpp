@@ -41,6 +41,41 @@ void Peers::tell(Rank rank, const Control& control, ConstBuffer payload, Callbac
              });
 }
 
+void Peers::ask_at_once(Rank owner, const Ask& ask, Callback sent) {
+  first_asks_.fetch_add(1, std::memory_order_relaxed);
+  tell(owner, ask, {}, [this, sent = std::move(sent)](Completion done) mutable {
+    first_asks_.fetch_sub(1, std::memory_order_relaxed);
+    sent(std::move(done));
+  });
+}
+
+void Peers::tell_in_turn(Rank rank, std::int32_t priority, InTurn message) {
+  Line& line = lines_[rank];
+  if (line.unconfirmed < most_unconfirmed) return send_from(line, rank, std::move(message));
+  line.waiting.emplace(priority, std::move(message));
+}
+
+void Peers::send_from(Line& line, Rank rank, InTurn message) {
+  ++line.unconfirmed;
+  const Control control = message.control;
+  const ConstBuffer payload = message.payload;
+  tell(rank, control, payload,
+       [this, &line, rank, message = std::move(message)](const Completion& sent) {
+         // The block's memory is bad. The rank hears that cause when it tries to fetch the block.
+         if (sent.error.code == ErrorCode::invalid_argument) tell(rank, message.control);
+         --line.unconfirmed;
+         while (!line.waiting.empty() && line.unconfirmed < most_unconfirmed) {
+           InTurn next = std::move(line.waiting.extract(line.waiting.begin()).mapped());
+           const Ask* const ask = std::get_if<Ask>(&next.control);
+           if (ask == nullptr || is_wanted_(rank, *ask)) send_from(line, rank, std::move(next));
+         }
+       });
+}
+
+void Peers::drop_waiting() {
+  for (auto& [rank, line] : lines_) line.waiting.clear();
+}
+
 bool Peers::is_silent(Rank rank) {
   const auto [probe, is_new] = probed_at_.try_emplace(rank, host_.now());
   if (is_new) tell(rank, Probe{}, {}, [this, rank](const Completion&) { probed_at_.erase(rank); });

@@ -6,6 +6,7 @@
 
 #include "landfall/ordered_queue.hpp"
 #include "memory/guarded.hpp"
+#include "memory/pages.hpp"
 #include "net/progress_thread.hpp"
 #include "node/exit_turn.hpp"
 #include "node/inner_posts.hpp"
@@ -49,6 +50,8 @@ std::shared_ptr<Service> Service::of(const Channel& channel) {
   if (!state) state = std::make_shared<Services>();
   auto& services = *static_cast<Services*>(state.get());
   if (auto service = services.by_channel[channel.id()].lock()) return service;
+  // Even a weak pointer keeps the memory of a service, and each view has channels of its own.
+  std::erase_if(services.by_channel, [](const auto& entry) { return entry.second.expired(); });
 
   std::shared_ptr<SideThread> side_thread = services.side_thread.lock();
   try {
@@ -113,10 +116,13 @@ void Service::post(Function<void(Machine&)> step, bool can_wait) {
   detail::run_inner(channel_, std::move(work), can_wait);
 }
 
-void Service::ask_and_post(BlockName block, Function<void(Machine&, std::uint64_t)> step) {
+void Service::ask_and_post(BlockName block, std::int32_t priority,
+                           Function<void(Machine&, std::uint64_t)> step) {
+  if (!machine_.peers().may_ask_at_once())
+    return post([step = std::move(step)](Machine& machine) mutable { step(machine, 0); });
   // The get may complete, and its callback destroy the store, before the send returns.
   const auto self = shared_from_this();
-  const Ask ask{machine_.peers().next_id(), block.key};
+  const Ask ask{machine_.peers().next_id(), block.key, priority};
   post([ask, step = std::move(step)](Machine& machine) mutable { step(machine, ask.id); },
        /*can_wait=*/true);
   // The get is accepted by now, so nothing may be thrown.
@@ -180,12 +186,17 @@ void Service::hurry(OperationId receive, std::int32_t priority) {
 void Service::checksum(std::span<const std::byte> bytes, bool is_programs,
                        Function<void(std::optional<std::uint32_t>)> done) {
   ++checksums_due_;
-  side_thread_->run_at(Clock::now(), [self = shared_from_this(), bytes, is_programs,
-                                      done = std::move(done)]() mutable {
+  auto work = [self = shared_from_this(), bytes, is_programs, done = std::move(done)]() mutable {
     std::optional<std::uint32_t> result;
     if (!self->has_ended_) result = is_programs ? guarded_checksum(bytes) : wire::checksum(bytes);
     self->post([done = std::move(done), result](Machine&) mutable { done(result); });
     if (--self->checksums_due_ == 0) self->checksums_due_.notify_all();
+  };
+  side_thread_->run_at(Clock::now(), [&thread = *side_thread_, bytes, is_programs,
+                                      work = std::move(work)]() mutable {
+    // A page fault must not hold up the timers, or the checksums of other blocks.
+    const iovec memory{const_cast<std::byte*>(bytes.data()), bytes.size()};
+    is_programs && !memory::is_resident({&memory, 1}) ? thread.run_aside(std::move(work)) : work();
   });
 }
 

@@ -28,7 +28,8 @@ class Service final : public std::enable_shared_from_this<Service>,
   void post(Function<void(Machine&)> step, bool can_wait = false);
   /// Posts a step that starts a get of one block of another rank, and gives it the id of an `Ask`
   /// that this thread sends. So the control thread sleeps until the answer comes.
-  void ask_and_post(BlockName block, Function<void(Machine&, std::uint64_t ask)> step);
+  void ask_and_post(BlockName block, std::int32_t priority,
+                    Function<void(Machine&, std::uint64_t ask)> step);
   std::shared_ptr<const void> on_release(Function<void()> step,
                                          const std::atomic<bool>* is_urgent) override;
   /// For versions and gets. It never repeats in this process.

@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include <system_error>
+
 #include "net/progress_thread.hpp"
 
 namespace landfall::store {
@@ -22,11 +24,26 @@ SideThread::~SideThread() {
 }
 
 void SideThread::run_at(Clock::time_point time, Function<void()> work) {
-  std::unique_lock lock(state_->mutex);
-  const auto added = state_->agenda.emplace(time, std::move(work));
-  if (added != state_->agenda.begin()) return;
+  state_->add(time, std::move(work));
+}
+
+void SideThread::State::add(Clock::time_point time, Function<void()> work) {
+  std::unique_lock lock(mutex);
+  const auto added = agenda.emplace(time, std::move(work));
+  if (added != agenda.begin()) return;
   lock.unlock();
-  state_->has_changed.notify_one();
+  has_changed.notify_one();
+}
+
+void SideThread::run_aside(Function<void()> work) {
+  try {
+    if (!second_) second_ = std::make_unique<SideThread>();
+  } catch (const std::system_error&) {
+    return work();
+  }
+  // The work may destroy both objects before the call has returned.
+  const std::shared_ptr<State> state = second_->state_;
+  state->add(Clock::now(), std::move(work));
 }
 
 void SideThread::State::serve() {

@@ -21,9 +21,12 @@ class SideThread {
   ~SideThread();
 
   void run_at(Clock::time_point time, Function<void()> work);
+  /// Only for work on this thread. Leaves what may take long to a second one, if it can have one.
+  void run_aside(Function<void()> work);
 
  private:
   struct State {
+    void add(Clock::time_point time, Function<void()> work);
     void serve();
 
     std::mutex mutex;
@@ -33,6 +36,7 @@ class SideThread {
   };
 
   std::shared_ptr<State> state_ = std::make_shared<State>();
+  std::unique_ptr<SideThread> second_;
   os::Thread thread_;
 };
 

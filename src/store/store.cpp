@@ -115,7 +115,7 @@ GetId Store::get_all(std::vector<BlockName> blocks, GetAllCallback callback,
     start_get(service, machine, id, blocks, std::move(callback), options, sent_ask);
   };
   if (lone.owner != channel.rank() && lone.owner < channel.size()) {
-    service_->ask_and_post(lone, std::move(start));
+    service_->ask_and_post(lone, options.priority, std::move(start));
   } else {
     service_->post(std::move(start));
   }

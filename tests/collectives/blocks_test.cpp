@@ -179,5 +179,21 @@ TEST_F(Disagreement, BetweenCountsAndArrayIsRefused) {
   expect_failure(on_rank_3({SIZE_MAX, 7, 0, 0, 0, 0}), "a count is 18446744073709551615");
 }
 
+TEST(AllGatherTypes, AreComparedUnlessAMemberPassesBytes) {
+  Nodes nodes(2);
+  const Counts counts{1, 1};
+  const auto gather_floats = [&] {
+    return all_gather(nodes[0].collectives(), std::vector<float>(2), counts);
+  };
+  std::array<std::byte, 2 * sizeof(float)> bytes{};
+  const Completions untyped;
+  nodes[1].collectives().all_gather_bytes(bytes, counts, sizeof(float), untyped);
+  EXPECT_THAT(gather_floats().wait(), Succeeded());
+  EXPECT_THAT(untyped.next(), Succeeded());
+  const Transfer integers = all_gather(nodes[1].collectives(), std::vector<int>(2), counts);
+  EXPECT_THAT(gather_floats().wait().error.message, testing::HasSubstr("differ in type"));
+  EXPECT_FALSE(integers.wait().ok());
+}
+
 }  // namespace
 }  // namespace landfall::test

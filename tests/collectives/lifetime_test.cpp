@@ -140,5 +140,30 @@ TEST(ADrain, WaitsForTheWholeOfALateReceiversTile) {
   EXPECT_THAT(sent.wait(), Succeeded());
 }
 
+TEST(CollectiveWithNoCallback, FailsCloseOnceAlthoughNoWorkerHasEndedIt) {
+  Nodes nodes(2);
+  const Inbox<bool> may_go_on;
+  nodes.pool(0).submit([may_go_on] { may_go_on.next(); });
+  nodes[0].collectives().multicast(1, 0, {}, {});
+  EXPECT_THAT(nodes[0].close().message, HasSubstr("a collective"));
+  may_go_on(true);
+  EXPECT_THAT(drain(nodes[0]), Succeeded());
+  EXPECT_FALSE(nodes[0].close());
+}
+
+TEST(ManyAllreduces, BeginAFewThousandAtATime) {
+  constexpr int count = 10'000;
+  Nodes nodes(2);
+  std::vector<Transfer> sums;
+  for (const Rank rank : {0, 1}) {
+    for (int number = 0; number < count; ++number)
+      sums.push_back(allreduce(nodes[rank].collectives(), std::vector{number}, Reduce::sum));
+    // Each has a guard, and one that has begun has a send and a receive too.
+    EXPECT_LT(inspect(nodes[0]).pending_operations, 2 * count);
+  }
+  for (int index = 0; index < 2 * count; ++index)
+    ASSERT_EQ(result_of<int>(sums[index]).front(), 2 * (index % count));
+}
+
 }  // namespace
 }  // namespace landfall::test

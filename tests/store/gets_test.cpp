@@ -248,5 +248,24 @@ TEST(Store, EndsItsWorkWhenDestroyedAndCanBeMadeAgain) {
   EXPECT_TRUE(theirs.holds(mib, 2));
 }
 
+TEST(OwnBlock, IsNotHeldByAGetThatStillWaitsForAKeyOrForRoom) {
+  for (const bool waits_for_room : {false, true}) {
+    Stores stores(2, {.cache_bytes = 64 * kib});
+    publish(stores[1], 0, pattern(64 * kib));
+    std::optional<Get> filler(std::in_place, stores[0], 1, 0);
+    ASSERT_TRUE(filler->holds(64 * kib));
+    if (waits_for_room) publish(stores[1], 1, pattern(64 * kib));
+    const Transfer released = publish(stores[0], 0, pattern(100, 1));
+    Get both(stores[0], {{0, 0}, {1, 1}});
+    ASSERT_TRUE(both.stays_pending());
+    stores[0].withdraw(0);
+    ASSERT_THAT(released.wait(), Succeeded());
+    if (!waits_for_room) publish(stores[1], 1, pattern(64 * kib));
+    filler.reset();
+    publish(stores[0], 0, pattern(100, 2));
+    EXPECT_TRUE(both.holds(100, 2));
+  }
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -1,4 +1,5 @@
 #include <numeric>
+#include <random>
 
 #include "store/relay/swarm.hpp"
 #include "tests/store/stores.hpp"
@@ -111,6 +112,59 @@ TEST(Swarm, HasEachRankOfASmallMulticastSendItsShareAndThenGo) {
     }
     EXPECT_LE(std::ranges::max(sent), count * 3 / 2) << size;
   }
+}
+
+/// Members join, and transfers end, in any order. In some runs no checksum is ever known.
+TEST(Swarm, HasATransferUnderWayWhileAnyMemberWantsAChunk) {
+  for (unsigned seed = 0; seed < 1000; ++seed) {
+    std::mt19937 random(seed);
+    const unsigned hosts = 1 + random() % 24;
+    const std::size_t bytes = (32 * kib) << (random() % 8);
+    store::Swarm swarm(0, bytes, /*is_cached=*/false);
+    for (unsigned chunk = 0; seed < 900 && chunk < store::chunk_count(bytes, false); ++chunk)
+      swarm.note_checksum(chunk);
+    std::vector<store::Swarm::Transfer> under_way;
+    for (Rank to_join = 1 + random() % 40; to_join > 0 || swarm.size() > 0;) {
+      if (to_join > 0 && (under_way.empty() || random() % 2 == 0)) {
+        swarm.add(to_join--, random() % hosts);
+      } else {
+        std::swap(under_way[random() % under_way.size()], under_way.back());
+        swarm.end_transfer(under_way.back().receiver, under_way.back().chunk, true);
+        under_way.pop_back();
+      }
+      do {
+        std::ranges::copy(swarm.plan(random() % 2 == 0), std::back_inserter(under_way));
+      } while (!swarm.dismiss().empty());
+      ASSERT_EQ(under_way.empty(), swarm.size() == 0) << "seed " << seed;
+    }
+  }
+}
+
+/// Ranks 1 to `holders` have the whole block, and the next has just joined.
+store::Swarm swarm_with_holders(std::size_t bytes, Rank holders, bool share_a_host) {
+  store::Swarm swarm(0, bytes);
+  for (unsigned chunk = 0; chunk < store::chunk_count(bytes, true); ++chunk)
+    swarm.note_checksum(chunk);
+  for (Rank rank = 1; rank <= holders + 1; ++rank) {
+    swarm.add(rank, share_a_host ? 0 : rank);
+    while (rank <= holders && !swarm.is_whole(rank)) {
+      for (const auto& transfer : swarm.plan(false)) swarm.end_transfer(rank, transfer.chunk, true);
+    }
+  }
+  return swarm;
+}
+
+TEST(Swarm, HasAnIdleOwnerSendBesideASlowHolder) {
+  EXPECT_THAT(swarm_with_holders(16 * mib, 1, false).plan(/*owner_has_other_work=*/false),
+              testing::Contains(testing::Field(&store::Swarm::Transfer::feeder, 0)));
+}
+
+TEST(Swarm, HasTheOwnerSendAChunkThatARelayHasFailedToBring) {
+  constexpr Rank holders = 10;
+  store::Swarm swarm = swarm_with_holders(256 * kib, holders, true);
+  ASSERT_NE(swarm.plan(/*owner_has_other_work=*/true).at(0).feeder, 0);
+  swarm.end_transfer(holders + 1, 0, /*has_arrived=*/false);
+  EXPECT_EQ(swarm.plan(/*owner_has_other_work=*/true).at(0).feeder, 0);
 }
 
 TEST(Swarm, LetsNoRankWaitForOneThatHasFallenFarBehind) {

@@ -102,12 +102,16 @@ void SimulatedNetwork::after(sim::Duration delay, Function<void()> event) {
 
 void SimulatedNetwork::run_for(sim::Duration duration) {
   const sim::Duration end = now_ + duration;
-  while (!events_.empty() && events_.begin()->first <= end) {
-    auto event = events_.extract(events_.begin());
-    now_ = event.key();
-    event.mapped()();
-  }
+  while (!events_.empty() && events_.begin()->first <= end) run_next();
   now_ = end;
+}
+
+bool SimulatedNetwork::run_next() {
+  if (events_.empty()) return false;
+  auto event = events_.extract(events_.begin());
+  now_ = event.key();
+  event.mapped()();
+  return true;
 }
 
 /// Now and then it is as long as a pause, and so over the store's timeout.

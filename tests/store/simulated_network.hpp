@@ -23,6 +23,8 @@ class SimulatedNetwork {
 
   void after(sim::Duration delay, Function<void()> event);
   void run_for(sim::Duration duration);
+  /// Runs one event. False if there is none.
+  bool run_next();
 
   /// Fails all that is pending between two ranks, and all that is posted until they have readmitted
   /// each other.

@@ -65,7 +65,7 @@ TEST_F(PageTouch, PopulatesOnlyThePartAndKeepsItsBytes) {
   const iovec last = protocol::iovec_of(memory.last(1));
   ASSERT_EQ(madvise(memory.data(), memory.size(), MADV_NOHUGEPAGE), 0);
   ASSERT_EQ(madvise(fresh.iov_base, memory.size() - page_bytes, MADV_DONTNEED), 0);
-  populate(part, memory);
+  populate(part);
   EXPECT_TRUE(is_resident({&fresh, 1}));
   EXPECT_FALSE(is_resident({&last, 1}));
   EXPECT_EQ(std::ranges::count(part, std::byte{7}), page_bytes);
@@ -185,6 +185,49 @@ TEST_F(FaultHandlerDeathTest, ALaterHandlerThatPassesSignalsOnChangesNothing) {
     crash();
   };
   EXPECT_EXIT(run(), ExitedWithCode(42), "");
+}
+
+TEST_F(FaultHandlerDeathTest, ALaterHandlerThatPassesSignalsOnFirstSeesOnlyItsOwnFaults) {
+  const auto run = [] {
+    std::signal(SIGSEGV, SIG_DFL);
+    catch_faults();
+    handle([](int signal, siginfo_t* info, void* context) {
+      replaced.sa_sigaction(signal, info, context);
+      if (mprotect(info->si_addr, 1, PROT_WRITE) != 0) std::_Exit(1);
+    });
+    std::fesetround(FE_UPWARD);
+    *static_cast<volatile char*>(mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) =
+        1;
+    std::_Exit(finds_a_bad_page() && finds_a_bad_page() && std::fegetround() == FE_UPWARD ? 42 : 2);
+  };
+  EXPECT_EXIT(run(), ExitedWithCode(42), "");
+}
+
+TEST_F(FaultHandlerDeathTest, ALaterHandlerThatOnlyPassesSignalsOnStillEndsInACrash) {
+  const auto run = [] {
+    std::signal(SIGSEGV, SIG_DFL);
+    catch_faults();
+    handle([](int signal, siginfo_t* info, void* context) {
+      replaced.sa_sigaction(signal, info, context);
+    });
+    crash();
+  };
+  EXPECT_EXIT(run(), testing::KilledBySignal(SIGSEGV), "");
+}
+
+TEST_F(FaultHandlerDeathTest, OneThatIsPutBackOrResetGuardsAgain) {
+  const auto run = [] {
+    std::signal(SIGSEGV, SIG_DFL);
+    catch_faults();
+    std::signal(SIGSEGV, std::signal(SIGSEGV, SIG_IGN));
+    if (finds_a_bad_page()) std::fputs("put back, ", stderr);
+    std::signal(SIGSEGV, SIG_DFL);
+    catch_faults_again();
+    if (finds_a_bad_page()) std::fputs("reset", stderr);
+    std::signal(SIGSEGV, std::signal(SIGSEGV, SIG_IGN));
+    crash();
+  };
+  EXPECT_EXIT(run(), testing::KilledBySignal(SIGSEGV), "put back, reset");
 }
 
 TEST_F(FaultHandlerDeathTest, ALaterHandlerThatKeepsSignalsSeesAnOrdinaryCrash) {

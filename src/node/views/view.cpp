@@ -41,6 +41,7 @@ detail::ViewState::ViewState(std::shared_ptr<Core> its_core, const membership::V
       places(start.places),
       members(ranks_held_in(places)),
       collectives(ViewChannel(core, number, View::channel_count), Sources::of(members)) {
+  core->set_members(members);
   if (start.checkpoint) committed = {start.checkpoint->number, start.checkpoint->note};
 }
 

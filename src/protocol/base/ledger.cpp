@@ -135,7 +135,7 @@ void Ledger::open(Hold& hold) {
 
 void Ledger::complete(Hold& hold, const CauseRef& unheard) {
   hold.by_age.unlink();
-  if (!unheard) return;
+  if (!unheard || hold.is_reported) return;
   unheard_->add(drains_completed_ + drains_before(hold.order), view_of(hold.channel),
                 [&] { return unheard; });
 }
@@ -158,8 +158,23 @@ void Ledger::give_up_sends() {
   }
 }
 
+void Ledger::note_alarms() {
+  for (Hold& hold : holds_with_buffers_) {
+    if (hold.alarm == nullptr || !*hold.alarm || drains_before(hold.order) < drains_.size() ||
+        std::exchange(hold.is_reported, true))
+      continue;
+    unheard_->add(UnheardFailures::next_drain, view_of(hold.channel), [&] {
+      return make_cause(
+          ErrorCode::closed,
+          fmt::format("a collective on channel {} had not succeeded when the node closed",
+                      hold.channel));
+    });
+  }
+}
+
 void Ledger::give_up_work() {
   const auto give_up = [this](const Hold& hold) {
+    if (hold.is_reported) return;
     unheard_->add(UnheardFailures::next_drain, view_of(hold.channel), [] {
       return make_cause(ErrorCode::closed,
                         "the process exited while a collective or a save was pending");

@@ -20,7 +20,10 @@ struct Hold {
   bool borrows_buffer = false;  ///< Then not even closing gives it up.
   bool holds_drains = true;     ///< Otherwise only an exit takes note of it.
   ChannelId channel = 0;
-  ListHook by_age;
+  /// Of a collective with no callback. It is set once that is bound to fail.
+  const std::atomic<bool>* alarm = nullptr;
+  bool is_reported = false;
+  ListHook by_age{};
 };
 
 /// Every operation enters and leaves through here, which is why each completes exactly once.
@@ -53,6 +56,9 @@ class Ledger {
   void stop_reporting() { is_reporting_ = false; }
   /// Adds to the `unheard` each hold that borrows a buffer.
   void give_up_work();
+  /// For `close`, which cannot wait for a worker to end them: adds each hold whose alarm is set,
+  /// unless a drain waits for it.
+  void note_alarms();
   /// Adds to the `unheard` each pending send that is not known to have succeeded.
   void give_up_sends();
   /// No post can succeed any more, so drains fail with `cause` rather than wait for a hold.

@@ -19,7 +19,7 @@ class BulkHost {
   /// access. A write leaves the memory's contents unspecified.
   virtual bool touch_pages(std::span<const iovec> memory, Access access) = 0;
   /// Only within `unlocked`. Saves a read into that part of a buffer its page faults.
-  virtual void populate(std::span<std::byte> /*part*/, std::span<std::byte> /*buffer*/) {}
+  virtual void populate(std::span<std::byte> /*part*/) {}
   /// The loop's thread is held up within `unlocked`. Has another serve the loop from now on. False
   /// if there is none to be had.
   virtual bool replace_mover(LoopIndex loop) = 0;

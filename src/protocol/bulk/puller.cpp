@@ -34,8 +34,7 @@ bool is_as_granted(const Chunk& chunk, Connection& connection) {
 void populate(BulkHost& host, const Chunk& chunk) {
   const Operation& receive = *chunk.transfer->operation;
   if (receive.pieces.size() != 1) return;
-  const auto buffer = receive.pieces.front().first(receive.size);
-  host.populate(buffer.subspan(chunk.offset, chunk.size), buffer);
+  host.populate(receive.pieces.front().subspan(chunk.offset, chunk.size));
 }
 
 }  // namespace

@@ -5,6 +5,9 @@
 namespace landfall::store {
 namespace {
 
+/// For each owner, which keeps a plan and sends for each. The rest wait here.
+constexpr std::size_t most_joined = 128;
+
 bool is_relayed(const Pull& pull) { return pull.feeder != pull.fetch.edition.owner; }
 
 }  // namespace
@@ -14,22 +17,59 @@ void Downloads::start(Request request) {
   const Rank owner = fetch.edition.owner;
   assert(!downloads_.contains(fetch.edition));
   Peers::Watch watch = peers_.watch(owner);
-  peers_.tell(owner,
-              Join{fetch, peers_.self().host, request.priority, request.is_cached ? 1U : 0U});
-  downloads_.emplace(fetch.edition,
-                     Download{std::move(request), fetch.id, std::move(watch), 0, host_.now()});
+  Download& download = downloads_
+                           .emplace(fetch.edition, Download{std::move(request), fetch.id,
+                                                            std::move(watch), 0, host_.now()})
+                           .first->second;
+  // A multicast's root has asked for it.
+  if (!download.is_cached) return join(download);
+  lines_[owner].waiting.emplace(download.place(), fetch.edition);
+  advance_line(owner);
+}
+
+void Downloads::join(Download& download) {
+  download.started_at = host_.now();
+  peers_.tell(download.edition.owner, Join{{download.edition, download.id},
+                                           peers_.self().host,
+                                           download.priority,
+                                           download.is_cached ? 1U : 0U});
+}
+
+/// One that is more urgent than some that have joined does not wait for them, up to twice the
+/// limit.
+void Downloads::advance_line(Rank owner) {
+  auto& [joined, waiting] = lines_[owner];
+  while (!waiting.empty() && joined.size() < 2 * most_joined &&
+         (joined.size() < most_joined ||
+          waiting.begin()->first.first < joined.rbegin()->first.first)) {
+    join(downloads_.at(joined.insert(waiting.extract(waiting.begin())).position->second));
+  }
+}
+
+bool Downloads::leave_line(const Download& download) {
+  if (!download.is_cached) return true;
+  Line& line = lines_[download.edition.owner];
+  if (line.waiting.erase(download.place()) > 0) return false;
+  if (line.joined.erase(download.place()) == 0) return false;
+  advance_line(download.edition.owner);
+  return true;
 }
 
 void Downloads::raise_priority(const Edition& edition, std::int32_t priority) {
   Download& download = downloads_.at(edition);
   if (priority <= download.priority) return;
+  Line& line = lines_[edition.owner];
+  const bool has_joined = line.joined.erase(download.place()) > 0;
+  const bool waits = line.waiting.erase(download.place()) > 0;
   download.priority = priority;
-  peers_.tell(edition.owner, Urge{{edition, download.id}, priority});
+  if (has_joined || waits) (waits ? line.waiting : line.joined).emplace(download.place(), edition);
+  if (!waits) peers_.tell(edition.owner, Urge{{edition, download.id}, priority});
+  advance_line(edition.owner);
 }
 
 void Downloads::drop(const Edition& edition) {
   const auto dropped = downloads_.extract(edition);
-  if (dropped && dropped.mapped().done)
+  if (dropped && dropped.mapped().done && leave_line(dropped.mapped()))
     peers_.tell(edition.owner, Leave{{edition, dropped.mapped().id}});
 }
 
@@ -138,6 +178,7 @@ void Downloads::handle(Rank source, const Feed& feed) {
 }
 
 void Downloads::handle_loss(Rank rank, const Error& error) {
+  lines_[rank].waiting.clear();
   std::vector<FetchName> fetches;
   for (const auto& [edition, download] : downloads_) {
     if (edition.owner == rank && download.done) fetches.push_back({edition, download.id});
@@ -149,13 +190,15 @@ void Downloads::handle_loss(Rank rank, const Error& error) {
 }
 
 void Downloads::clear(const Error& error) {
+  lines_.clear();
   for (auto& [edition, download] : std::exchange(downloads_, {})) {
     if (download.done) download.done(error);
   }
 }
 
 void Downloads::finish(Download& download, const Error& error) {
-  if (error) peers_.tell(download.edition.owner, Leave{{download.edition, download.id}});
+  if (leave_line(download) && error)
+    peers_.tell(download.edition.owner, Leave{{download.edition, download.id}});
   download.watch = nullptr;
   std::exchange(download.done, {})(error);
 }

@@ -46,6 +46,13 @@ class Downloads {
   void add_to(StoreSnapshot& snapshot) const;
 
  private:
+  /// The priority, negated, and the id.
+  using Place = std::pair<std::int64_t, std::uint64_t>;
+  /// The fetches from one owner into the cache.
+  struct Line {
+    std::map<Place, Edition> joined;
+    std::map<Place, Edition> waiting;
+  };
   struct Download : Request {
     std::uint64_t id = 0;
     Peers::Watch watch{};
@@ -54,6 +61,7 @@ class Downloads {
     Clock::time_point last_chunk_at{};
     absl::flat_hash_map<std::uint32_t, OperationId> receives{};  ///< Those under way, by chunk.
 
+    [[nodiscard]] Place place() const { return {-std::int64_t{priority}, id}; }
     [[nodiscard]] unsigned chunks() const { return chunk_count(buffer.size(), is_cached); }
     [[nodiscard]] std::span<std::byte> chunk(unsigned index) const {
       return chunk_of(buffer, index, is_cached);
@@ -62,6 +70,10 @@ class Downloads {
 
   /// Null unless that very fetch is under way.
   Download* find(const FetchName& fetch);
+  void join(Download& download);
+  void advance_line(Rank owner);
+  /// Returns whether the owner had been told of it.
+  bool leave_line(const Download& download);
   void watch_relay(OperationId receive, std::weak_ptr<const Pull> pending);
   [[nodiscard]] bool has_stalled(const Download& download) const;
   void handle_chunk(const Pull& pull, const Completion& done);
@@ -72,6 +84,7 @@ class Downloads {
   Host& host_;
   Peers& peers_;
   std::map<Edition, Download> downloads_;
+  std::map<Rank, Line> lines_;
   Clock::time_point last_chunk_at_{};  ///< Of any edition.
   std::uint64_t bytes_from_owners_ = 0;
   std::uint64_t bytes_from_relays_ = 0;

@@ -62,6 +62,7 @@ std::optional<Rank> Swarm::end_transfer(Rank receiver, unsigned chunk, bool has_
   changed_.insert(changed_.end(), {receiver, feeder});
   if (has_arrived) return feeder;
 
+  member.from_owner |= only(chunk);
   has_all_changed_ = true;
   if (Member* const relay = find(feeder)) {
     relay->feeds = false;
@@ -92,16 +93,20 @@ std::vector<Swarm::Transfer> Swarm::plan(bool owner_has_other_work) {
     std::erase_if(changed, [this](Member* member) { return !plan_one_with(*member); });
 
   if (members_.size() == 1 && !owner_has_other_work) stream_to(members_.front());
-  const bool has_sent_its_share = share_ && sent_by_owner_ >= *share_;
-  const bool may_repeat = (!owner_has_other_work && !has_sent_its_share) || transfers_ == 0;
-  while (owners_uploads_ < window_ && plan_one_from_owner(may_repeat)) ++owners_uploads_;
+  const bool has_sent_enough = share_ && sent_by_owner_ >= *share_;
+  const bool may_repeat = (!owner_has_other_work && !has_sent_enough) || transfers_ == 0;
+  const Repeats preferred = may_repeat ? Repeats::unless_nearby : Repeats::none;
+  while (owners_uploads_ < window_ && plan_one_from_owner(preferred)) ++owners_uploads_;
+  if (transfers_ == 0 && plan_one_from_owner(Repeats::any)) ++owners_uploads_;
   return std::exchange(planned_, {});
 }
 
 std::vector<Rank> Swarm::dismiss() {
   std::vector<Rank> ranks;
   // Nobody can be asked for its share until the checksums are known.
-  if (is_cached_ || (share_ && members_.size() > 1 && checksummed_ != all_)) return ranks;
+  const auto is_whole = [this](const Member& member) { return member.held == all_; };
+  if (is_cached_ || (share_ && checksummed_ != all_ && !std::ranges::all_of(members_, is_whole)))
+    return ranks;
   for (const Member& member : members_) {
     if (member.uploads == 0 && member.held == all_) ranks.push_back(member.rank);
   }
@@ -126,7 +131,7 @@ bool Swarm::plan_one_with(Member& member) {
   const auto consider = [&](Member& feeder, Member& receiver) {
     const unsigned downloads = receiver.incoming.size() - count_from_owner(receiver);
     if (!may_feed(feeder) || downloads >= window_) return;
-    ChunkSet chunks = feeder.held & checksummed_ & wanted_by(receiver);
+    ChunkSet chunks = feeder.held & checksummed_ & wanted_by(receiver) & ~receiver.from_owner;
     const bool is_remote = feeder.host != receiver.host;
     // One that has fallen so far behind probably has a slow link, and would hold up the receiver.
     if (is_remote && 4 * feeder.held.count() < receiver.held.count()) return;
@@ -159,7 +164,7 @@ void Swarm::stream_to(Member& member) {
 }
 
 /// The owner prefers the members that have got furthest, since those have shown that they are fast.
-bool Swarm::plan_one_from_owner(bool may_repeat) {
+bool Swarm::plan_one_from_owner(Repeats allowed) {
   ChunkSet unsent = 0;
   for_each_chunk(all_, [&](unsigned chunk) { unsent[chunk] = copies_[chunk] == 0; });
   struct Choice {
@@ -170,10 +175,16 @@ bool Swarm::plan_one_from_owner(bool may_repeat) {
   std::optional<Choice> best;
   for (Member& member : members_) {
     const ChunkSet wanted = wanted_by(member);
-    const bool repeats = (wanted & unsent) == 0;
-    const unsigned load = repeats ? member.incoming.size() : count_from_owner(member);
-    if (wanted == 0 || load >= window_ || (repeats && !may_repeat)) continue;
-    const ChunkSet chunks = wanted & (repeats ? checksummed_ & ~supply_on_host_of(member) : unsent);
+    ChunkSet chunks = wanted & (unsent | member.from_owner);
+    const bool repeats = chunks == 0;
+    const unsigned own = count_from_owner(member);
+    const unsigned load = repeats ? member.incoming.size() : own;
+    // Slow or silent holders could fill its window for as long as the whole block takes.
+    const bool has_room = load < window_ || (is_cached_ && own == 0);
+    if (wanted == 0 || !has_room || (repeats && allowed == Repeats::none)) continue;
+    if (repeats) chunks = wanted;
+    if (repeats && allowed != Repeats::any && member.from_owner == 0)
+      chunks &= checksummed_ & ~supply_on_host_of(member);
     const std::tuple cost(repeats, load, -static_cast<int>(member.held.count()));
     if (chunks != 0 && (!best || cost < best->cost)) best = {cost, &member, chunks};
   }
@@ -239,7 +250,8 @@ ChunkSet Swarm::wanted_by(const Member& member) const {
 ChunkSet Swarm::supply_on_host_of(const Member& member) {
   ChunkSet supply = 0;
   for (const Member* const neighbour : neighbours_of(member)) {
-    if (neighbour->host == member.host) supply |= neighbour->supply;
+    if (neighbour->host == member.host && !has_sent_its_share(*neighbour))
+      supply |= neighbour->supply;
   }
   return supply;
 }

@@ -22,6 +22,9 @@ namespace landfall::store {
 /// few chunks would hardly be relayed in that time. So there, each stays to send a *share* of the
 /// chunks, and the owner keeps to the same share.
 ///
+/// Those are only preferences: while a member wants a chunk and nothing is under way, the owner
+/// sends it.
+///
 /// After each change, call `plan` for the transfers that should begin.
 class Swarm {
  public:
@@ -63,15 +66,21 @@ class Swarm {
     unsigned uploads = 0;
     unsigned sent = 0;
     ChunkSet held = 0;
-    ChunkSet supply = 0;  ///< What it holds or is about to, as far as others can count on that.
+    ChunkSet supply = 0;      ///< What it holds or is about to, as far as others can count on that.
+    ChunkSet from_owner = 0;  ///< What a relay has failed to bring it.
     std::vector<Transfer> incoming{};
   };
+  /// Which chunks the owner may send although a member has them, or is getting them.
+  enum class Repeats { none, unless_nearby, any };
   using Neighbours = absl::InlinedVector<Member*, 12>;
 
   Member* find(Rank rank);
   Neighbours neighbours_of(const Member& member);
   [[nodiscard]] unsigned count_from_owner(const Member& member) const;
   [[nodiscard]] ChunkSet wanted_by(const Member& member) const;
+  [[nodiscard]] bool has_sent_its_share(const Member& member) const {
+    return share_ && member.sent >= *share_;
+  }
   [[nodiscard]] bool may_feed(const Member& member) const;
   ChunkSet supply_on_host_of(const Member& member);
   [[nodiscard]] unsigned rarest_of(ChunkSet chunks) const;
@@ -80,7 +89,7 @@ class Swarm {
   void write_off(Transfer& transfer);
   void begin_transfer(Rank feeder, Member& receiver, ChunkSet choices);
   bool plan_one_with(Member& member);
-  bool plan_one_from_owner(bool may_repeat);
+  bool plan_one_from_owner(Repeats allowed);
   void stream_to(Member& member);
 
   Rank owner_;

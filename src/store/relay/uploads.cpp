@@ -80,6 +80,7 @@ Uploads::Upload* Uploads::upload_for(Rank rank, const FetchName& fetch) {
 /// owner, whose send fails at both ends with the cause.
 void Uploads::take_checksums(Upload& upload) {
   upload.checksums.resize(chunk_count(upload.block.size(), upload.swarm.is_cached()));
+  upload.checksums_due = upload.checksums.size();
   for (unsigned chunk = 0; chunk < upload.checksums.size(); ++chunk) {
     host_.checksum(chunk_of(upload.block.as<std::byte>(), chunk, upload.swarm.is_cached()),
                    /*is_programs=*/true,
@@ -88,6 +89,7 @@ void Uploads::take_checksums(Upload& upload) {
                      const auto found = uploads_.find(version);
                      if (found == uploads_.end()) return;
                      found->second.checksums[chunk] = checksum.value_or(0);
+                     --found->second.checksums_due;
                      found->second.swarm.note_checksum(chunk);
                      advance(found->second);
                    });
@@ -116,7 +118,11 @@ void Uploads::advance(Upload& upload) {
   }
   if (!upload.fetchers.empty()) return;
   active_.erase(version);
-  if (!offered_.contains(version)) uploads_.erase(version);
+  // To forget who holds a small block only makes the owner send it again.
+  constexpr std::size_t most_remembered = 1 << 14;
+  const bool is_spare = uploads_.size() > most_remembered &&
+                        upload.block.size() < min_chunk_bytes && upload.checksums_due == 0;
+  if (!offered_.contains(version) || is_spare) uploads_.erase(version);
 }
 
 /// A fetch completes only on a message from the owner, which shows that it still holds its rank.

@@ -48,7 +48,8 @@ class Uploads {
     std::map<Rank, Fetcher> fetchers{};      ///< The members whose fetch is not over.
     std::vector<std::uint32_t> checksums{};  ///< Empty until there is somebody to relay to.
     std::int32_t priority = 0;               ///< Of its transfers.
-    bool has_moved = true;                   ///< Since the last look for stalls.
+    std::size_t checksums_due = 0;
+    bool has_moved = true;  ///< Since the last look for stalls.
   };
 
   /// Null unless that very fetch is under way.

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of a contribution and a multicast that have no callback and fail: close must return that. CONTROL=1
 # sends instead.
-# Known issue: close returned no error
 source "$(dirname "$0")/../store/lib.sh"
 build_test uses
 run -n 2 -- ./test without_callback 0

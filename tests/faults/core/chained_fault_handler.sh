@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # T8, threading#slow-and-bad-buffers: a handler that is set after join "should first call the previous
 # one". This one does, and then resolves a fault in a page of its own. CONTROL=1: it is set before join.
-# Known issue: the program died of a fault that its handler had resolved .*status
 source "$(dirname "$0")/lib.sh"
 build handlers
 job 40 2 ./handlers chain

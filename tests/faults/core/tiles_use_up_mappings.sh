@@ -2,7 +2,6 @@
 # B7: 50,000 transfers in flight. Each tile of 4 MiB splits the mapping that its buffer lies in.
 # It is scaled down to 4,000 tiles and 5,000 spare mappings; FULL=1 takes 50,000 tiles, all of
 # vm.max_map_count and some minutes. CONTROL=1: the tiles are one page smaller.
-# Known issue: of .*tiles came; mappings went from .*to .*of
 source "$(dirname "$0")/lib.sh"
 build limits
 count=4000 spare=5000 limit=110

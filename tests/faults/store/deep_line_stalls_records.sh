@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A rank posts the get_alls of 50,000 tasks, each for 3 of 1,000 tiles, and most wait for room in its cache. Records to it on another
 # channel must still take about a millisecond. The control posts each get only when there is room.
-# Known issue: a record.*s round trip takes .*ms .*median; the longest .*ms.*and
+# Busy: it times records beside a rank that moves tiles as fast as it can
 source "$(dirname "$0")/lib.sh"
 build_test stores
 run -n 3 -- ./test deep_line 50000 1000

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # After rank 3 of 4 has died, the next view's members make Collectives(view.channel(1)). Sources::any() must mean the members. In the control nobody dies.
-# Known issue: an allreduce on a view.*s channel, among .*live members: receive from
 source "$(dirname "$0")/lib.sh"
 build_test groups
 run -n 4 --min-ranks 3 -- ./test shrunk_view

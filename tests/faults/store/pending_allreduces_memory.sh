@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # 16 ranks have 50,000 allreduces of 8 bytes pending. No rank may take over 240 MiB. The control has 5,000.
-# Known issue: with .*allreduces of .*bytes pending on .*ranks, a rank takes
 source "$(dirname "$0")/lib.sh"
 build_test groups
 run -n 16 -- ./test many_allreduces $((CONTROL ? 5000 : 50000))

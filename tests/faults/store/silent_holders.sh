@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # 46 ranks that have a block of 256 KiB in their caches are stopped. Another then gets it from its healthy owner, which must take under 10 s.
 # In the control nobody stops.
-# Known issue: a get of .*KiB from a healthy owner ended after .*s, and had tried
 source "$(dirname "$0")/lib.sh"
 build_test stores; hosts 48
 export LANDFALL_LOG_LEVEL=error

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Two ranks go through views, with a store and a `restore` in each. keeper.md allows "a few hundred bytes" a view.
 # The control saves a checkpoint at every step instead, for which it allows as much.
-# Known issue: the heap grew by
 source "$(dirname "$0")/lib.sh"
 build wave -O2 -lm
 export WAVE_ROWS=2 WAVE_WIDTH=64 WAVE_STEPS=10000000
