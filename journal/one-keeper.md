@@ -41,3 +41,6 @@ an operator for that one case.
 - The first model let a keeper settle entries with ranks that were all dead, and so failed.
 - A rank at first forgot a keeper's end if one more answer of that keeper came afterwards. Schedule
   327 of the simulator showed it.
+- Once ranks remembered the keeper's address, a second keeper on the folder got no pledges, yet the
+  folder sent replacements to it. A random run with three keepers showed that. The keeper that the
+  ranks follow now writes its address again.

@@ -238,6 +238,11 @@ void Desk::note_call(const wire::Member& process, bool has_answered, Clock::time
   if (has_answered) seat->arbiter.note_answer(process, now);
 }
 
+bool Desk::is_followed(Clock::time_point now) const {
+  return std::ranges::any_of(
+      seats_, [now](const auto& seat) { return seat.second.mandate.is_followed(now); });
+}
+
 bool Desk::may_announce(const Job& job) const {
   const auto seat = seats_.find(job.run());
   return seat == seats_.end() || seat->second.mandate.may_announce();

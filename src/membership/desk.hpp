@@ -43,6 +43,8 @@ class Desk {
   [[nodiscard]] wire::Letter notice(const wire::Run& run) const;
   /// It rises whenever there is cause for a notice.
   [[nodiscard]] std::uint64_t news() const { return log_.length() + turns_of_events_; }
+  /// By the ranks of any job.
+  [[nodiscard]] bool is_followed(Clock::time_point now) const;
   [[nodiscard]] bool may_announce(const Job& job) const;
   [[nodiscard]] const Log& log() const { return log_; }
 

@@ -142,7 +142,9 @@ void Keeper::mend_folder() {
   const std::string named =
       bootstrap::PrivateFolder(launch_.job_dir).read(keeper_file).value_or("");
   if (named == published_address()) return;
-  if (std::exchange(is_unrivalled_, false)) return publish_address();
+  // Ranks stay with a keeper that serves them, so replacements must find that one too.
+  if (std::exchange(is_unrivalled_, false) || desk_.is_followed(Clock::now()))
+    return publish_address();
   // It may name a newer keeper, or be from a backup.
   bootstrap::Endpoints endpoints;
   for (const std::string_view text : bootstrap::split(named, ',')) {

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "bootstrap/failure.hpp"
-
 namespace landfall::membership {
 namespace {
 
@@ -26,7 +24,7 @@ void Log::append(const std::function<std::optional<Entry>()>& decide) {
   while (const std::optional<Entry> entry = decide()) {
     storage_->offer(length(), *entry);
     if (!refresh() && ++ignored_offers == most_ignored_offers)
-      bootstrap::give_up("the job's log takes no more entries");
+      throw KeeperUnreachable("the job's log takes no more entries");
   }
 }
 

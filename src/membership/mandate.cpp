@@ -241,6 +241,12 @@ std::uint64_t Mandate::settled() const {
   return origin_ == Origin::launcher ? job_.transcript().length() : settled_;
 }
 
+bool Mandate::is_followed(Clock::time_point now) const {
+  return is_sure_ && std::ranges::any_of(anchors_, [&](const wire::Member& anchor) {
+           return is_heard(anchor, now);
+         });
+}
+
 /// Any rank obeys a fence. So one from a keeper that has been replaced would end healthy processes.
 bool Mandate::may_announce() const {
   const bool has_no_followers = term_ == 1 && pledges_.empty();

@@ -55,6 +55,8 @@ class Mandate {
 
   [[nodiscard]] bool is_sure() const { return is_sure_; }
   [[nodiscard]] bool was_sure() const { return was_sure_; }
+  /// Whether it is sure, and an anchor still reports to it.
+  [[nodiscard]] bool is_followed(Clock::time_point now) const;
   /// Whether ranks that have not asked may be told whom the log has ended.
   [[nodiscard]] bool may_announce() const;
   [[nodiscard]] wire::KeepersWord word() const;

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "bootstrap/directory/private_folder.hpp"
+#include "launch/launch_log.hpp"
 #include "membership/keeper_line.hpp"
 #include "membership/log.hpp"
 #include "membership/roll_call.hpp"
@@ -235,6 +236,13 @@ TEST_F(Views, ComeFromAKeeperWhoseAddressABackupHasReplaced) {
   folder.write(membership::keeper_file, old_address);
   ASSERT_TRUE(eventually([&] { return folder.read(membership::keeper_file) == address; }));
   EXPECT_EQ(next_views()[0].number(), 1U);
+}
+
+TEST_F(Views, TakeInAReplacementAlthoughASecondKeeperHasStartedOnTheFolder) {
+  next_views();
+  const launch::LaunchLog second(Options{.job_dir = nodes.job_dir(), .interface = "lo"});
+  const auto old = nodes.replace(1);
+  EXPECT_EQ(next_views()[0].generation_of(1), 1U);
 }
 
 TEST_F(Views, TellAReplacementThatTheirFolderHasLostAFile) {
