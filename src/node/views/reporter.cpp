@@ -15,7 +15,7 @@ using membership::Follower;
 using protocol::Engine;
 using Standing = wire::KeepersWord::Standing;
 
-/// A call that is under way when requests have waited for `peer_timeout` gets so much longer.
+/// Requests that have waited for `peer_timeout` get one more call, which must end within this.
 constexpr Clock::duration time_for_the_last_call = 2s;
 /// For a rank that waits on its hotline. The keeper counts only those that it still hears.
 constexpr Clock::duration sign_of_life_period = 250ms;
@@ -38,10 +38,8 @@ ViewAgent::Reporter::Reporter(ViewAgent& agent)
     own_desk_.emplace(storage, 1, membership::DeskSettings{.is_launchers = true});
     storage->offer(0, follower_.job().transcript().at(0));
   } else if (membership::has_log(agent.job)) {
-    line_.emplace(agent.job, agent.secret, [this] {
-      return agent_.is_stopped_ ||
-             count_trouble() >= agent_.job.peer_timeout + time_for_the_last_call;
-    });
+    line_.emplace(agent.job, agent.secret,
+                  [this] { return agent_.is_stopped_ || is_out_of_time(); });
   }
   core_.command([&agent](Engine& engine) { engine.views().start([&agent] { agent.wake(); }); });
 }
@@ -153,6 +151,7 @@ wire::Letter ViewAgent::Reporter::call_keeper(wire::Letter call) {
 }
 
 bool ViewAgent::Reporter::send(const wire::ViewReport& report) {
+  is_last_call_ = count_trouble() >= agent_.job.peer_timeout;
   Follower::Answer answer{};
   try {
     wire::ViewReport timed = report;
@@ -192,8 +191,12 @@ Clock::duration ViewAgent::Reporter::count_trouble() {
   return trouble_ = requests_.empty() && agent_.submitted_.empty() ? 0s : trouble_ + step;
 }
 
+bool ViewAgent::Reporter::is_out_of_time() {
+  return count_trouble() >= agent_.job.peer_timeout + time_for_the_last_call;
+}
+
 void ViewAgent::Reporter::note_trouble(const std::string& why) {
-  if (count_trouble() >= agent_.job.peer_timeout && !requests_.empty() && !agent_.is_stopped_)
+  if ((is_out_of_time() || is_last_call_) && !requests_.empty() && !agent_.is_stopped_)
     fail_requests({ErrorCode::no_keeper, why});
 }
 

@@ -33,7 +33,8 @@ class ViewAgent::Reporter {
   void hand_over(const membership::ViewStart& view);
   /// Adds the time for which requests have waited since the last call of this.
   Clock::duration count_trouble();
-  /// Fails the requests once such calls have filled `peer_timeout`.
+  bool is_out_of_time();
+  /// Fails the requests once such calls have filled `peer_timeout`, and one more has been made.
   void note_trouble(const std::string& why);
   void fail_requests(const Error& error);
 
@@ -52,6 +53,7 @@ class ViewAgent::Reporter {
   bool is_view_over_ = false;
   bool has_news_ = false;  ///< On the hotline, since the last report.
   Clock::duration trouble_{};
+  bool is_last_call_ = false;
   Clock::time_point counted_at_ = Clock::now();
   Clock::time_point answered_at_{};  ///< Or last not answered.
 };
