@@ -22,8 +22,10 @@ void Lifeline::let_go() {
 Lifelines::Lifelines() : most_(bootstrap::descriptor_limit() / 4) {}
 
 void Lifelines::hold(const wire::Member& process, std::shared_ptr<os::Descriptor> socket) {
+  // The last one stays until the rank resets it, since the rank may die before it marks this one.
+  if (held_.count(process.life) > 1) held_.erase(held_.lower_bound(process.life));
   if (held_.size() < most_ || held_.contains(process.life))
-    held_.insert_or_assign(process.life, Held{process, std::move(socket)});
+    held_.emplace(process.life, Held{process, std::move(socket)});
 }
 
 std::vector<wire::Member> Lifelines::find_the_dead() {

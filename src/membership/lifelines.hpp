@@ -46,7 +46,7 @@ class Lifelines {
   };
 
   std::size_t most_;
-  std::map<std::uint64_t, Held> held_;  ///< By life.
+  std::multimap<std::uint64_t, Held> held_;  ///< By life, oldest first.
 };
 
 }  // namespace landfall::membership

@@ -3,6 +3,7 @@
 #include "membership/keeper.hpp"
 
 #include <sched.h>
+#include <sys/socket.h>
 
 #include <fstream>
 #include <future>
@@ -44,6 +45,21 @@ TEST(Keeper, TakesOffersFromACallerThatAlwaysWinsItsCore) {
     storage->read(0);
     EXPECT_EQ(storage->read(0).size(), 1U);
   }).get();
+}
+
+TEST(Lifelines, ShowACrashBetweenAReportAndItsMark) {
+  membership::Lifelines lifelines;
+  std::array<os::Descriptor, 2> ranks_ends;
+  for (os::Descriptor& end : ranks_ends) {
+    std::array<int, 2> pair{};
+    ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM, 0, pair.data()), 0);
+    end = os::Descriptor(pair[0]);
+    lifelines.hold({.life = 1}, std::make_shared<os::Descriptor>(pair[1]));
+  }
+  ASSERT_EQ(::send(ranks_ends[0].get(), "", 1, 0), 1);
+  EXPECT_TRUE(lifelines.find_the_dead().empty());
+  ranks_ends = {};
+  EXPECT_EQ(lifelines.find_the_dead().size(), 1U);
 }
 
 TEST(Retire, EndsALiveRankEverywhereAndLetsAReplacementIn) {
