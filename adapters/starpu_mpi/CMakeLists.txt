@@ -8,8 +8,9 @@ endif()
 
 set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 add_library(landfall-starpu-mpi SHARED
-  calls.cpp communicators.cpp datatypes.cpp receiver.cpp sender.cpp statistics.cpp transfers.cpp)
-target_include_directories(landfall-starpu-mpi PRIVATE ../include)
+  barriers.cpp calls.cpp communicators.cpp datatypes.cpp joining.cpp mpi_progress.cpp names.cpp
+  receiver.cpp runtime.cpp sender.cpp statistics.cpp transfers.cpp)
+target_include_directories(landfall-starpu-mpi PRIVATE ../include ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(landfall-starpu-mpi PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
 target_link_libraries(landfall-starpu-mpi PRIVATE
   landfall PkgConfig::starpu_mpi MPI::MPI_C fmt::fmt ${CMAKE_DL_LIBS})

@@ -1,65 +1,23 @@
 // The calls of StarPU-MPI that move data. The rest of it, such as task insertion and the cache,
 // stays StarPU's own and reaches these through the dynamic linker.
 
-#include <dlfcn.h>
 #include <starpu_mpi.h>
 
-#include <atomic>
 #include <future>
 #include <vector>
 
-#include "communicators.hpp"
 #include "fail.hpp"
-#include "landfall/adapters/starpu.hpp"
-#include "landfall/block_on.hpp"
-#include "receiver.hpp"
-#include "sender.hpp"
+#include "interpose.hpp"
+#include "joining.hpp"
+#include "runtime.hpp"
 #include "statistics.hpp"
 
 #if STARPU_MAJOR_VERSION != 1 || (STARPU_MINOR_VERSION != 3 && STARPU_MINOR_VERSION != 4)
 #error "This library knows only StarPU 1.3 and 1.4"
 #endif
 
-#define STARPU_OWN(function) reinterpret_cast<decltype(&(function))>(dlsym(RTLD_NEXT, #function))
-
 namespace landfall::starpu_mpi {
 namespace {
-
-Datatypes datatypes;
-
-/// From the start of StarPU-MPI to its shutdown.
-struct Runtime {
-  Runtime(MPI_Comm comm, const Options& options)
-      : job(comm),
-        receiver(*transfers, options.early_budget_bytes),
-        node(Node::join(options, *queue)),
-        communicators(node, job) {
-    receiver.serve(node.channel(offers_channel));
-    node.on_peer_event([this](const PeerEvent& event) {
-      if (event.kind == PeerEvent::Kind::lost && !is_ending)
-        fail("rank {} gives up on rank {}: {}", node.rank(), event.peer, event.cause);
-    });
-    // Landfall knows nothing of a receive that waits for an offer, and would not look for a loss.
-    node.watch(Sources::any());
-  }
-
-  /// Jobs that are still queued or running use the other members, so their threads end first.
-  ~Runtime() {
-    is_ending = true;
-    node.close();
-    queue.reset();
-    transfers.reset();
-  }
-
-  std::atomic<bool> is_ending{false};
-  MPI_Comm job;
-  std::optional<starpu::Queue> queue{std::in_place};
-  std::optional<Transfers> transfers{std::in_place, datatypes};
-  Sender sender{*transfers};
-  Receiver receiver;
-  Node node;
-  Communicators communicators;
-};
 
 /// What a `starpu_mpi_req` points to.
 struct Pending {
@@ -73,10 +31,14 @@ Runtime* runtime = nullptr;
 bool has_started_starpu = false;
 bool is_probing = false;
 
+Runtime& running() {
+  if (runtime == nullptr) fail("a transfer came before starpu_mpi_init, or after the shutdown");
+  return *runtime;
+}
+
 Request request_for(starpu_data_handle_t handle, int peer, starpu_mpi_tag_t tag, MPI_Comm comm,
                     Function<void()> then) {
-  if (runtime == nullptr) fail("a transfer came before starpu_mpi_init, or after the shutdown");
-  const Communicator& communicator = runtime->communicators.for_transfers(comm);
+  const Communicator& communicator = running().communicators().for_transfers(comm);
   return {handle, communicator.parking, communicator.rank_of(peer), static_cast<Tag>(tag),
           std::move(then)};
 }
@@ -92,18 +54,42 @@ Function<void()> completing(starpu_mpi_req* request, int peer, starpu_mpi_tag_t 
   return [done = std::move(done)]() mutable { done.set_value(); };
 }
 
+int send_nothing(starpu_data_handle_t handle, Function<void()> then) {
+  Transfers& transfers = running().transfers();
+  auto finish = [&transfers, handle, then = std::move(then)]() mutable {
+    transfers.finish(handle, std::move(then));
+  };
+  transfers.begin(handle, STARPU_R, true, [&transfers, finish = std::move(finish)]() mutable {
+    transfers.run_aside(std::move(finish));
+  });
+  return 0;
+}
+
+/// It leaves the handle alone, since acquiring that for writing would drop its value.
+int receive_nothing(Function<void()> then) {
+  Transfers& transfers = running().transfers();
+  transfers.add_pending(1);
+  transfers.run_aside([&transfers, then = std::move(then)]() mutable {
+    if (then) then();
+    transfers.add_pending(-1);
+  });
+  return 0;
+}
+
 int send(starpu_data_handle_t handle, int peer, starpu_mpi_tag_t tag, int priority, MPI_Comm comm,
          bool is_synchronous, Function<void()> then) {
+  if (peer == MPI_PROC_NULL) return send_nothing(handle, std::move(then));
   Request request = request_for(handle, peer, tag, comm, std::move(then));
   count_send(comm, peer, starpu_data_get_size(handle));
-  runtime->sender.send(std::move(request), priority, is_synchronous);
+  runtime->sender().send(std::move(request), priority, is_synchronous);
   return 0;
 }
 
 int receive(starpu_data_handle_t handle, int peer, starpu_mpi_tag_t tag, MPI_Comm comm,
             bool keeps_task_order, Function<void()> then) {
+  if (peer == MPI_PROC_NULL) return receive_nothing(std::move(then));
   Request request = request_for(handle, peer, tag, comm, std::move(then));
-  runtime->receiver.receive(std::move(request), keeps_task_order);
+  runtime->receiver().receive(std::move(request), keeps_task_order);
   return 0;
 }
 
@@ -112,7 +98,7 @@ void check_interposition(MPI_Comm job) {
   starpu_data_handle_t nothing = nullptr;
   starpu_void_data_register(&nothing);
   is_probing = true;
-  STARPU_OWN(starpu_mpi_isend_detached)(nothing, runtime->node.rank(), 0, job, nullptr, nullptr);
+  LANDFALL_REPLACED(starpu_mpi_isend_detached)(nothing, 0, 0, job, nullptr, nullptr);
   if (is_probing)
     fail(
         "this StarPU-MPI calls its own functions directly, as with -Bsymbolic, so they cannot be "
@@ -131,20 +117,32 @@ void check_version() {
        STARPU_MAJOR_VERSION, STARPU_MINOR_VERSION);
 }
 
-int barrier(MPI_Comm comm) {
-  Communicator* const communicator = runtime->communicators.with_members_of(comm);
-  if (communicator == nullptr) return MPI_Barrier(comm);
-  check(block_on([&](auto then) { communicator->collectives.barrier(std::move(then)); }));
-  return 0;
+/// Landfall can meet only ranks of the job. StarPU's own start and shutdown meet the whole world.
+std::optional<std::vector<int>> members_to_meet(MPI_Comm comm) {
+  return runtime != nullptr ? runtime->communicators().members_of(comm) : std::nullopt;
+}
+
+void end_the_runtime() {
+  if (runtime != nullptr) runtime->settle_with_all();
+  delete std::exchange(runtime, nullptr);
+}
+
+/// For a program that never shuts StarPU-MPI down. `MPI_Finalize` first deletes this attribute.
+void end_with_mpi() {
+  const auto end = [](MPI_Comm, int, void*, void*) {
+    end_the_runtime();
+    return MPI_SUCCESS;
+  };
+  int attribute = MPI_KEYVAL_INVALID;
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, end, &attribute, nullptr);
+  MPI_Comm_set_attr(MPI_COMM_SELF, attribute, nullptr);
+  MPI_Comm_free_keyval(&attribute);
 }
 
 /// `own_shutdown` is StarPU's.
 int shut_down(const auto& own_shutdown) {
-  if (runtime != nullptr) {
-    starpu_mpi_wait_for_all(runtime->job);
-    barrier(runtime->job);
-    delete std::exchange(runtime, nullptr);
-  }
+  if (runtime != nullptr) runtime->transfers().wait_for_all();
+  end_the_runtime();
   const int result = own_shutdown();
   if (std::exchange(has_started_starpu, false)) starpu_shutdown();
   return result;
@@ -159,8 +157,8 @@ extern "C" {
 
 /// Keeps StarPU's workers off any reserved cores.
 int starpu_init(starpu_conf* conf) try {
-  return landfall::starpu::detail::on_worker_cores(landfall::Options::from_environment(),
-                                                   [=] { return STARPU_OWN(starpu_init)(conf); });
+  return landfall::starpu::detail::on_worker_cores(
+      options_for(0, 1), [=] { return LANDFALL_REPLACED(starpu_init)(conf); });
 } catch (const std::exception& error) {
   fail("{}", error.what());
 }
@@ -168,13 +166,14 @@ int starpu_init(starpu_conf* conf) try {
 int starpu_mpi_init_comm(int* argc, char*** argv, int initialize_mpi, MPI_Comm comm) {
   check_version();
   setenv("STARPU_MPI_NOBIND", "1", 0);  // StarPU's MPI thread only sleeps, and needs no core.
-  if (const int error = STARPU_OWN(starpu_mpi_init_comm)(argc, argv, initialize_mpi, comm))
+  if (const int error = LANDFALL_REPLACED(starpu_mpi_init_comm)(argc, argv, initialize_mpi, comm))
     return error;
   try {
-    runtime = new Runtime(comm, options_for(comm));
+    runtime = new Runtime(comm);
   } catch (const std::exception& error) {
     fail("{}", error.what());
   }
+  end_with_mpi();
   check_interposition(comm);
   start_counting(comm);
   return 0;
@@ -249,6 +248,7 @@ int starpu_mpi_irecv_detached_sequential_consistency(starpu_data_handle_t data_h
 
 int starpu_mpi_wait(starpu_mpi_req* req, MPI_Status* status) {
   const std::unique_ptr<Pending> pending(static_cast<Pending*>(std::exchange(*req, nullptr)));
+  const ProgramWaits waits;
   pending->done.wait();
   if (status != MPI_STATUS_IGNORE) {
     *status = {};
@@ -259,6 +259,7 @@ int starpu_mpi_wait(starpu_mpi_req* req, MPI_Status* status) {
 }
 
 int starpu_mpi_test(starpu_mpi_req* req, int* flag, MPI_Status* status) {
+  if (runtime != nullptr) runtime->mpi_progress().lend_a_moment();
   const std::future<void>& done = static_cast<Pending*>(*req)->done;
   *flag = done.wait_for(std::chrono::seconds(0)) == std::future_status::ready ? 1 : 0;
   return *flag != 0 ? starpu_mpi_wait(req, status) : 0;
@@ -267,24 +268,29 @@ int starpu_mpi_test(starpu_mpi_req* req, int* flag, MPI_Status* status) {
 int starpu_mpi_interface_datatype_register(
     starpu_data_interface_id id, starpu_mpi_datatype_allocate_func_t allocate_datatype_func,
     starpu_mpi_datatype_free_func_t free_datatype_func) {
-  datatypes.add(id, {allocate_datatype_func, free_datatype_func});
+  datatypes().add(id, {allocate_datatype_func, free_datatype_func});
   return 0;
 }
 
 int starpu_mpi_interface_datatype_unregister(starpu_data_interface_id id) {
-  datatypes.remove(id);
+  datatypes().remove(id);
   return 0;
 }
 
 #if STARPU_MINOR_VERSION == 3
 
-int starpu_mpi_shutdown() { return shut_down(STARPU_OWN(starpu_mpi_shutdown)); }
+int starpu_mpi_shutdown() { return shut_down(LANDFALL_REPLACED(starpu_mpi_shutdown)); }
 
 /// In this version it waits for all work first, and `starpu_mpi_wait_for_all` calls it.
 int starpu_mpi_barrier(MPI_Comm comm) {
-  if (runtime == nullptr) return 0;  // StarPU's own shutdown.
-  runtime->transfers->wait_for_all();
-  return barrier(comm);
+  if (const auto members = members_to_meet(comm)) {
+    runtime->barriers().settle(*members);
+    return 0;
+  }
+  if (runtime != nullptr) runtime->transfers().settle();
+  const int result = MPI_Barrier(comm);
+  if (runtime != nullptr) runtime->transfers().settle();  // For what the others sent before it.
+  return result;
 }
 
 #else
@@ -292,14 +298,21 @@ int starpu_mpi_barrier(MPI_Comm comm) {
 int starpu_mpi_shutdown() { return starpu_mpi_shutdown_comm(MPI_COMM_WORLD); }
 
 int starpu_mpi_shutdown_comm(MPI_Comm comm) {
-  return shut_down([&] { return STARPU_OWN(starpu_mpi_shutdown_comm)(comm); });
+  starpu_mpi_wait_for_all(comm);
+  return shut_down([&] { return LANDFALL_REPLACED(starpu_mpi_shutdown_comm)(comm); });
 }
 
-int starpu_mpi_barrier(MPI_Comm comm) { return runtime != nullptr ? barrier(comm) : 0; }
+int starpu_mpi_barrier(MPI_Comm comm) {
+  const auto members = members_to_meet(comm);
+  if (!members) return MPI_Barrier(comm);
+  runtime->barriers().meet(*members);
+  return 0;
+}
 
 int starpu_mpi_wait_for_all(MPI_Comm comm) {
-  STARPU_OWN(starpu_mpi_wait_for_all)(comm);  // It starts the reductions that are still open.
-  if (runtime != nullptr) runtime->transfers->wait_for_all();
+  LANDFALL_REPLACED(starpu_mpi_wait_for_all)
+  (comm);  // It starts the reductions that are still open.
+  if (runtime != nullptr) runtime->transfers().wait_for_all();
   return 0;
 }
 
@@ -328,7 +341,7 @@ int starpu_mpi_interface_datatype_node_register(
   const auto in_main_memory = [=](starpu_data_handle_t handle, MPI_Datatype* type) {
     return allocate_datatype_func(handle, STARPU_MAIN_RAM, type);
   };
-  datatypes.add(id, {in_main_memory, free_datatype_func});
+  datatypes().add(id, {in_main_memory, free_datatype_func});
   return 0;
 }
 

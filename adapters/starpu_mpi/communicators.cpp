@@ -1,48 +1,27 @@
 #include "communicators.hpp"
 
 #include <algorithm>
-#include <numeric>
 
-#include "transfers.hpp"
+#include "channels.hpp"
+#include "fail.hpp"
+#include "names.hpp"
 
 namespace landfall::starpu_mpi {
 namespace {
 
-std::vector<std::string> all_gather(const std::string& mine, MPI_Comm job, Rank size) {
-  const int length = static_cast<int>(mine.size());
-  std::vector<int> lengths(size);
-  MPI_Allgather(&length, 1, MPI_INT, lengths.data(), 1, MPI_INT, job);
-  std::vector<int> starts(size);
-  std::exclusive_scan(lengths.begin(), lengths.end(), starts.begin(), 0);
-  std::string joined(starts.back() + lengths.back(), '\0');
-  MPI_Allgatherv(mine.data(), length, MPI_CHAR, joined.data(), lengths.data(), starts.data(),
-                 MPI_CHAR, job);
-  std::vector<std::string> all(size);
-  for (Rank rank = 0; rank < size; ++rank) all[rank] = joined.substr(starts[rank], lengths[rank]);
-  return all;
+/// On one of those, a peer's number is not that of a member of this rank's group.
+bool is_inter(MPI_Comm communicator) {
+  int answer = 0;
+  MPI_Comm_test_inter(communicator, &answer);
+  return answer != 0;
 }
 
-/// The first of the communicator's channels. Landfall's own are far higher.
-ChannelId channel_for(const std::vector<Rank>& ranks) {
-  const std::string_view bytes(reinterpret_cast<const char*>(ranks.data()),
-                               ranks.size() * sizeof(Rank));
-  return 2 * static_cast<ChannelId>(1 + std::hash<std::string_view>{}(bytes) % (1U << 30));
+void refuse_if_inter(MPI_Comm communicator) {
+  if (is_inter(communicator))
+    fail("an inter-communicator is not supported. Use the result of MPI_Intercomm_merge");
 }
 
 }  // namespace
-
-Options options_for(MPI_Comm job) {
-  int rank = 0;
-  int size = 0;
-  MPI_Comm_rank(job, &rank);
-  MPI_Comm_size(job, &size);
-  Options options = Options::from_environment();
-  options.rank = rank;
-  options.size = size;
-  options.job_dir = options.hosts_file = options.host_list = "";
-  options.exchange = [=](const std::string& mine) { return all_gather(mine, job, size); };
-  return options;
-}
 
 Rank Communicator::rank_of(int member) const {
   if (member == MPI_ANY_SOURCE) fail("a receive from MPI_ANY_SOURCE is not supported");
@@ -51,67 +30,56 @@ Rank Communicator::rank_of(int member) const {
   return ranks[member];
 }
 
-Communicators::Communicators(const Node& node, MPI_Comm job) : node_(node) {
+Communicators::Communicators(MPI_Comm job) {
+  refuse_if_inter(job);
+  name_the_first(job);
   MPI_Comm_group(job, &job_);
-  const auto forget = [](MPI_Comm freed, int, void* entry, void* all) {
+  const auto forget = [](MPI_Comm freed, int, void*, void* all) {
     auto& self = *static_cast<Communicators*>(all);
     const std::lock_guard lock(self.mutex_);
-    static_cast<Communicator*>(entry)->is_in_use = false;
-    self.by_handle_.erase(freed);
+    self.in_use_.erase(freed);
     return MPI_SUCCESS;
   };
   MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, forget, &attribute_, this);
 }
 
 Communicators::~Communicators() {
-  while (!by_handle_.empty()) MPI_Comm_delete_attr(by_handle_.begin()->first, attribute_);
+  while (!in_use_.empty()) MPI_Comm_delete_attr(in_use_.begin()->first, attribute_);
   MPI_Comm_free_keyval(&attribute_);
   MPI_Group_free(&job_);
 }
 
-Communicator& Communicators::for_transfers(MPI_Comm communicator) {
+const Communicator& Communicators::for_transfers(MPI_Comm communicator) {
   const std::lock_guard lock(mutex_);
-  if (const auto found = by_handle_.find(communicator); found != by_handle_.end())
-    return *found->second;
-  Communicator* const entry = with_members_of(communicator);
-  if (entry == nullptr)
+  if (const auto found = in_use_.find(communicator); found != in_use_.end()) return found->second;
+  refuse_if_inter(communicator);
+  const auto ranks = members_of(communicator);
+  if (!ranks)
     fail("a communicator has a rank that is not in the one given to starpu_mpi_init_conf");
-  // Sharing the channel could put a message into the other communicator's receive.
-  if (std::exchange(entry->is_in_use, true)) {
+  const auto name = name_of(communicator);
+  if (!name) {
     fail(
-        "transfers on two communicators with the same members in the same order, as from "
-        "MPI_Comm_dup, are not supported. Use only one of them for StarPU");
+        "this library did not see a communicator being made, so it cannot tell it from others with "
+        "the same members. Preload the library, or link it ahead of MPI");
   }
-  MPI_Comm_set_attr(communicator, attribute_, entry);
-  return *(by_handle_[communicator] = entry);
+  const ChannelId parking = parking_channel(hash_of(*ranks) + *name);
+  for (const auto& [handle, other] : in_use_) {
+    if (other.ranks == *ranks) {
+      fail(
+          "transfers on two communicators with the same members in the same order, as from "
+          "MPI_Comm_dup, are not supported. Use only one of them for StarPU");
+    }
+    if (other.parking == parking) fail("two communicators have the same hash");
+  }
+  MPI_Comm_set_attr(communicator, attribute_, nullptr);
+  return in_use_[communicator] = {*ranks, parking};
 }
 
-Communicator* Communicators::with_members_of(MPI_Comm communicator) {
-  const std::lock_guard lock(mutex_);
-  if (const auto found = by_handle_.find(communicator); found != by_handle_.end())
-    return found->second;
-  MPI_Group group = MPI_GROUP_NULL;
-  int size = 0;
-  MPI_Comm_group(communicator, &group);
-  MPI_Group_size(group, &size);
-  std::vector<int> members(size);
-  std::iota(members.begin(), members.end(), 0);
-  std::vector<int> in_job(size);
-  MPI_Group_translate_ranks(group, size, members.data(), job_, in_job.data());
-  MPI_Group_free(&group);
-  if (std::ranges::count(in_job, MPI_UNDEFINED) > 0) return nullptr;
-
-  const std::vector<Rank> ranks(in_job.begin(), in_job.end());
-  const ChannelId id = channel_for(ranks);
-  auto entry = by_channel_.find(id);
-  if (entry == by_channel_.end()) {
-    entry = by_channel_
-                .emplace(id, Communicator{ranks, node_.channel(id),
-                                          Collectives(node_.channel(id + 1), Sources::of(ranks))})
-                .first;
-  }
-  if (entry->second.ranks != ranks) fail("two communicators have the same hash");
-  return &entry->second;
+std::optional<std::vector<int>> Communicators::members_of(MPI_Comm communicator) const {
+  if (is_inter(communicator)) return std::nullopt;
+  std::vector<int> ranks = ranks_in(job_, communicator);
+  if (std::ranges::count(ranks, MPI_UNDEFINED) > 0) return std::nullopt;
+  return ranks;
 }
 
 }  // namespace landfall::starpu_mpi

@@ -4,47 +4,39 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 #include <vector>
 
-#include "landfall/collectives.hpp"
-#include "landfall/node.hpp"
+#include "landfall/types.hpp"
 
 namespace landfall::starpu_mpi {
 
-/// For a Landfall job that has the ranks of `job`. Joining with them is collective.
-Options options_for(MPI_Comm job);
-
 /// What stands for an MPI communicator.
 struct Communicator {
-  std::vector<Rank> ranks;  ///< In the job, of each member.
-  Channel parking;
-  Collectives collectives;
-  bool is_in_use = false;  ///< An MPI communicator has made transfers on it, and is not yet freed.
+  std::vector<int> ranks;  ///< In the job, of each member.
+  ChannelId parking;
 
   /// Ends the process if there is no such member.
   [[nodiscard]] Rank rank_of(int member) const;
 };
 
-/// Gives each communicator a channel. Its members get no chance to agree on one, since StarPU-MPI
-/// has no collective call for that, so each works it out from the list of members.
+/// Gives each communicator a channel, which each member works out from its name and its members.
 class Communicators {
  public:
-  Communicators(const Node& node, MPI_Comm job);
-  /// It must precede MPI_Finalize.
+  explicit Communicators(MPI_Comm job);
+  /// It must precede the end of MPI.
   ~Communicators();
 
   /// Ends the process if the communicator cannot have channels of its own.
-  Communicator& for_transfers(MPI_Comm communicator);
-  /// Null if it has a member that is not in the job.
-  Communicator* with_members_of(MPI_Comm communicator);
+  const Communicator& for_transfers(MPI_Comm communicator);
+  /// Their ranks in the job. None for an inter-communicator, or if a member is not in the job.
+  [[nodiscard]] std::optional<std::vector<int>> members_of(MPI_Comm communicator) const;
 
  private:
-  const Node& node_;
   MPI_Group job_ = MPI_GROUP_NULL;
   int attribute_ = MPI_KEYVAL_INVALID;  ///< Only there to hear of MPI_Comm_free.
-  std::recursive_mutex mutex_;
-  std::map<ChannelId, Communicator> by_channel_;
-  std::map<MPI_Comm, Communicator*> by_handle_;
+  std::mutex mutex_;
+  std::map<MPI_Comm, Communicator> in_use_;
 };
 
 }  // namespace landfall::starpu_mpi

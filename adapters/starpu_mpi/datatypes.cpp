@@ -20,6 +20,11 @@ void* base_of(starpu_data_handle_t handle) {
 
 }  // namespace
 
+Datatypes& datatypes() {
+  static auto* const all = new Datatypes;
+  return *all;
+}
+
 void Datatypes::add(starpu_data_interface_id layout, Functions functions) {
   const std::lock_guard lock(mutex_);
   by_layout_[layout] = std::move(functions);

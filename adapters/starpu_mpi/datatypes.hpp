@@ -33,4 +33,8 @@ class Datatypes {
   std::map<starpu_data_interface_id, Functions> by_layout_;
 };
 
+/// It is made on first use and never destroyed, since the constructors and destructors of the
+/// program's libraries may use it, and those run before and after a preloaded library's.
+Datatypes& datatypes();
+
 }  // namespace landfall::starpu_mpi

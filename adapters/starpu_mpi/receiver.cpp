@@ -1,7 +1,7 @@
 #include "receiver.hpp"
 
 #include <algorithm>
-#include <optional>
+#include <vector>
 
 #include "landfall/adapters/detail/starpu_layout.hpp"
 
@@ -13,22 +13,41 @@ using starpu::detail::pieces_of;
 
 /// What a kept message costs beyond its bytes.
 constexpr std::uint64_t overhead_bytes = 320;
-/// A longer copy would hold up the network thread.
-constexpr std::uint64_t most_bytes_copied_at_once = 256 << 10;
+
+template <typename Key, typename Value>
+auto find_oldest(std::multimap<Key, Value>& all, const Key& key) {
+  const auto oldest = all.lower_bound(key);
+  return oldest != all.end() && oldest->first == key ? oldest : all.end();
+}
 
 template <typename Key, typename Value>
 std::optional<Value> take_oldest(std::multimap<Key, Value>& all, const Key& key) {
-  const auto oldest = all.lower_bound(key);
-  if (oldest == all.end() || oldest->first != key) return std::nullopt;
+  const auto oldest = find_oldest(all, key);
+  if (oldest == all.end()) return std::nullopt;
   return std::move(all.extract(oldest).mapped());
+}
+
+void unpack(Packed packed, const Request& receive) {
+  if (!moves_in_place(receive.handle)) return datatypes().unpack(std::move(packed), receive.handle);
+  const std::size_t expected = starpu_data_get_size(receive.handle);
+  if (packed.bytes().size() != expected) {
+    fail("rank {} sent {} bytes on tag {} for a handle of {}", receive.peer, packed.bytes().size(),
+         receive.tag, expected);
+  }
+  const std::byte* next = packed.bytes().data();
+  for (const MutableBuffer& piece : pieces_of<MutableBuffer>(receive.handle)) {
+    std::copy_n(next, piece.bytes().size(), piece.bytes().data());
+    next += piece.bytes().size();
+  }
 }
 
 }  // namespace
 
 struct Receiver::Arrival {
-  Channel parking;
+  Key key;
   std::uint64_t size;
   std::uint64_t number;
+  bool is_synchronous;
   std::optional<Request> receive{};
   std::optional<Packed> memory{};          ///< Unless its bytes go straight into the handle.
   OperationId parked = OperationId::none;  ///< The receive that waits for a buffer.
@@ -44,9 +63,10 @@ struct Receiver::Arrival {
   }
 };
 
-void Receiver::serve(const Channel& channel) {
-  channel.on_offer({}, [this, channel](Offer offer) { handle_offer(channel, std::move(offer)); },
-                   {}, {.at_once = true});
+void Receiver::serve(const Channel& offers) {
+  offers_ = offers;
+  offers.on_offer({}, [this](Offer offer) { handle_offer(std::move(offer)); }, {},
+                  {.at_once = true});
 }
 
 void Receiver::receive(Request request, bool keeps_task_order) {
@@ -56,90 +76,85 @@ void Receiver::receive(Request request, bool keeps_task_order) {
       [this, request = std::move(request)]() mutable { handle_ready(std::move(request)); });
 }
 
-void Receiver::handle_offer(const Channel& channel, Offer offer) {
-  const Channel parking = channel.channel(offer.header() & ~synchronous);
-  const Key key{parking.id(), offer.source(), offer.tag()};
+void Receiver::handle_left(Rank peer) {
+  const std::lock_guard lock(mutex_);
+  left_.insert(peer);
+  check_has_not_left(peer);
+}
+
+void Receiver::check_has_not_left(Rank peer) const {
+  if (!left_.contains(peer)) return;
+  const auto first = receives_.lower_bound({peer, 0, 0});
+  if (first != receives_.end() && first->second.peer == peer)
+    fail("rank {} has left without sending the message on tag {}", peer, first->second.tag);
+}
+
+void Receiver::handle_offer(Offer offer) {
+  const ChannelId parking = offer.header() & ~synchronous;
+  const Key key{offer.source(), parking, offer.tag()};
   const std::lock_guard lock(mutex_);
   const bool is_synchronous = (offer.header() & synchronous) != 0;
   const auto arrival = std::make_shared<Arrival>(
-      Arrival{parking, offer.size(), ++arrivals_, take_oldest(receives_, key)});
-  if (!arrival->receive) early_.emplace(key, arrival);
+      Arrival{key, offer.size(), ++arrivals_, is_synchronous, take_oldest(receives_, key)});
+  (arrival->receive ? matched_ : early_).emplace(key, arrival);
+  if (arrival->receive) transfers_.add_resting(-1);
   if (arrival->receive || (!is_synchronous && try_to_charge(*arrival))) {
     return offer.accept_scatter(arrival->make_buffer(), on_bytes_of(arrival), {.at_once = true});
   }
   // Sends fail in their order, so the sender parks those of a tag in the order of these receives.
-  arrival->parked = parking.receive_scatter(offer.source(), offer.tag(), {}, on_bytes_of(arrival),
-                                            {.label = why_parked(is_synchronous),
-                                             .exact_size = true,
-                                             .buffer_follows = true,
-                                             .at_once = true});
+  arrival->parked = offers_->channel(parking).receive_scatter(offer.source(), offer.tag(), {},
+                                                              on_bytes_of(arrival),
+                                                              {.label = why_parked(is_synchronous),
+                                                               .exact_size = true,
+                                                               .buffer_follows = true,
+                                                               .at_once = true});
   offer.reject();
-  if (!is_synchronous) awaiting_budget_.emplace(arrival->number, arrival);
+  parked_.emplace(key, arrival);
+  await_budget(key);
 }
 
 void Receiver::handle_ready(Request request) {
-  const Key key{request.parking.id(), request.peer, request.tag};
-  std::unique_lock lock(mutex_);
+  const Rank peer = request.peer;
+  const Key key{peer, request.parking, request.tag};
+  const std::lock_guard lock(mutex_);
   const ArrivalRef arrival = take_oldest(early_, key).value_or(nullptr);
   if (!arrival) {
     receives_.emplace(key, std::move(request));
-    return;
+    transfers_.add_resting(1);
+    return check_has_not_left(peer);
   }
   arrival->receive = std::move(request);
-  if (arrival->parked != OperationId::none) unpark(*arrival);
-  if (!arrival->has_bytes) return;
-  lock.unlock();
-  deliver(arrival);
+  matched_.emplace(key, arrival);
+  if (arrival->parked == OperationId::none) return deliver_in_order(key);
+  unpark(*arrival);
+  unpark_what_fits();
 }
 
 Callback Receiver::on_bytes_of(ArrivalRef arrival) {
   return [this, arrival = std::move(arrival)](const Completion& done) {
     check(done);
-    std::unique_lock lock(mutex_);
+    const std::lock_guard lock(mutex_);
     arrival->has_bytes = true;
-    if (!arrival->receive) return;
-    lock.unlock();
-    deliver(arrival);
+    deliver_in_order(arrival->key);
   };
 }
 
-void Receiver::deliver(ArrivalRef arrival) {
-  if (!arrival->memory) return transfers_.finish(*std::move(arrival->receive));
-  // Releasing a handle may deliver the next message into it, and that chain can be of any length.
-  static thread_local bool is_delivering = false;
-  if (moves_in_place(arrival->receive->handle) && arrival->size <= most_bytes_copied_at_once &&
-      !std::exchange(is_delivering, true)) {
-    unpack_and_finish(*arrival);
-    is_delivering = false;
-  } else {
-    transfers_.run_aside([this, arrival = std::move(arrival)] { unpack_and_finish(*arrival); });
+void Receiver::deliver_in_order(const Key& key) {
+  auto next = matched_.lower_bound(key);
+  while (next != matched_.end() && next->first == key && next->second->has_bytes) {
+    transfers_.run_aside([this, arrival = std::move(next->second)] { deliver(*arrival); });
+    next = matched_.erase(next);
   }
 }
 
-void Receiver::unpack_and_finish(Arrival& arrival) {
-  unpack(arrival);
-  {
+void Receiver::deliver(Arrival& arrival) {
+  if (arrival.memory) {
+    unpack(*std::move(arrival.memory), *arrival.receive);
     const std::lock_guard lock(mutex_);
-    refund(arrival);
+    charged_bytes_ -= arrival.charge;
+    unpark_what_fits();
   }
-  transfers_.finish(*std::move(arrival.receive));
-}
-
-void Receiver::unpack(Arrival& arrival) {
-  const Request& receive = *arrival.receive;
-  Packed packed = *std::move(arrival.memory);
-  if (!moves_in_place(receive.handle))
-    return transfers_.datatypes().unpack(std::move(packed), receive.handle);
-  const std::size_t expected = starpu_data_get_size(receive.handle);
-  if (arrival.size != expected) {
-    fail("rank {} sent {} bytes on tag {} for a handle of {}", receive.peer, arrival.size,
-         receive.tag, expected);
-  }
-  const std::byte* next = packed.bytes().data();
-  for (const MutableBuffer& piece : pieces_of<MutableBuffer>(receive.handle)) {
-    std::copy_n(next, piece.bytes().size(), piece.bytes().data());
-    next += piece.bytes().size();
-  }
+  transfers_.finish(arrival.receive->handle, std::move(arrival.receive->then));
 }
 
 bool Receiver::try_to_charge(Arrival& arrival) {
@@ -149,18 +164,33 @@ bool Receiver::try_to_charge(Arrival& arrival) {
   return true;
 }
 
+/// It is always the oldest parked one of its key, which is how the sender knows which is meant.
 void Receiver::unpark(Arrival& arrival) {
-  arrival.parking.supply_buffer(std::exchange(arrival.parked, OperationId::none),
-                                arrival.make_buffer());
-  awaiting_budget_.erase(arrival.number);
+  const auto [peer, parking, tag] = arrival.key;
+  offers_->channel(parking).supply_buffer(std::exchange(arrival.parked, OperationId::none),
+                                          arrival.make_buffer());
+  transfers_.add_pending(1);  // Until the sender knows, it passes for resting.
+  const auto on_asked = [this](const Completion& done) {
+    check(done);
+    transfers_.add_pending(-1);
+  };
+  offers_->channel(asking_channel(parking)).send(peer, tag, {}, on_asked, {.at_once = true});
+  awaiting_budget_.erase({arrival.size, arrival.number});
+  take_oldest(parked_, arrival.key);
+  await_budget(arrival.key);
 }
 
-void Receiver::refund(const Arrival& arrival) {
-  charged_bytes_ -= arrival.charge;
+void Receiver::await_budget(const Key& key) {
+  const auto oldest = find_oldest(parked_, key);
+  if (oldest == parked_.end() || oldest->second->is_synchronous) return;
+  awaiting_budget_.try_emplace({oldest->second->size, oldest->second->number}, oldest->second);
+}
+
+void Receiver::unpark_what_fits() {
   while (!awaiting_budget_.empty()) {
-    const ArrivalRef oldest = awaiting_budget_.begin()->second;
-    if (!try_to_charge(*oldest)) return;
-    unpark(*oldest);
+    const ArrivalRef smallest = awaiting_budget_.begin()->second;
+    if (!try_to_charge(*smallest)) return;
+    unpark(*smallest);
   }
 }
 

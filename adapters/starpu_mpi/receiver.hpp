@@ -3,8 +3,10 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
+#include <set>
 #include <tuple>
-#include <vector>
+#include <utility>
 
 #include "transfers.hpp"
 
@@ -18,34 +20,43 @@ class Receiver {
       : transfers_(transfers), budget_bytes_(budget_bytes) {}
 
   /// Takes the channel's messages from now on.
-  void serve(const Channel& channel);
+  void serve(const Channel& offers);
   void receive(Request request, bool keeps_task_order);
+  /// Ends the process if a receive waits for that peer, now or later.
+  void handle_left(Rank peer);
 
  private:
   struct Arrival;
   using ArrivalRef = std::shared_ptr<Arrival>;
-  using Key = std::tuple<ChannelId, Rank, Tag>;
+  using Key = std::tuple<Rank, ChannelId, Tag>;
 
-  void handle_offer(const Channel& channel, Offer offer);
+  void handle_offer(Offer offer);
   void handle_ready(Request request);
   Callback on_bytes_of(ArrivalRef arrival);
-  /// Once the arrival has both its bytes and its receive.
-  void deliver(ArrivalRef arrival);
-  void unpack_and_finish(Arrival& arrival);
-  void unpack(Arrival& arrival);
+  void deliver(Arrival& arrival);
 
   // These need the mutex.
+  void check_has_not_left(Rank peer) const;
+  void deliver_in_order(const Key& key);
   bool try_to_charge(Arrival& arrival);
   void unpark(Arrival& arrival);
-  void refund(const Arrival& arrival);
+  void await_budget(const Key& key);
+  void unpark_what_fits();
 
   Transfers& transfers_;
   const std::uint64_t budget_bytes_;
+  std::optional<Channel> offers_;
 
   std::mutex mutex_;
-  std::multimap<Key, Request> receives_;  ///< Those without a message, oldest first for each key.
-  std::multimap<Key, ArrivalRef> early_;  ///< Those without a receive, likewise.
-  std::map<std::uint64_t, ArrivalRef> awaiting_budget_;  ///< By their numbers.
+  // Each of these has the oldest of a key first.
+  std::multimap<Key, Request> receives_;   ///< Those without a message.
+  std::multimap<Key, ArrivalRef> early_;   ///< Those without a receive.
+  std::multimap<Key, ArrivalRef> parked_;  ///< Those that have no buffer either.
+  std::multimap<Key, ArrivalRef>
+      matched_;  ///< Those that wait for bytes, perhaps an earlier one's.
+  /// The oldest parked one of each key, unless it is synchronous, by size and number.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, ArrivalRef> awaiting_budget_;
+  std::set<Rank> left_;
   std::uint64_t arrivals_ = 0;
   std::uint64_t charged_bytes_ = 0;
 };

@@ -6,13 +6,10 @@ namespace landfall::starpu_mpi {
 
 using starpu::detail::moves_in_place;
 
-struct Sender::Send {
-  Request request;
-  std::int32_t priority;
-  bool is_synchronous;
-  Packed packed{};
-  std::vector<ConstBuffer> pieces{};
-};
+void Sender::start(const Channel& offers) {
+  offers_ = offers;
+  --waiting_aside_;
+}
 
 void Sender::send(Request request, std::int32_t priority, bool is_synchronous) {
   starpu_data_handle_t handle = request.handle;
@@ -23,44 +20,69 @@ void Sender::send(Request request, std::int32_t priority, bool is_synchronous) {
 
 void Sender::handle_ready(std::unique_ptr<Send> send) {
   // No send may pass one that waits to be packed, since they may share a tag.
-  if (moves_in_place(send->request.handle) && waiting_aside_ == 0) return offer(std::move(send));
+  if (moves_in_place(send->request.handle) && waiting_aside_ == 0) return post(std::move(send));
   ++waiting_aside_;
   transfers_.run_aside([this, send = std::move(send)]() mutable {
-    offer(std::move(send));
-    --waiting_aside_;
+    awaiting_budget_.push_back(std::move(send));
+    post_what_fits();
   });
 }
 
-void Sender::offer(std::unique_ptr<Send> send) {
-  const Request& request = send->request;
-  if (moves_in_place(request.handle)) {
-    send->pieces = starpu::detail::pieces_of<ConstBuffer>(request.handle);
-  } else {
-    send->packed = transfers_.datatypes().pack(request.handle);
-    send->pieces = {ConstBuffer(send->packed.bytes())};
+// A copy is held only by an offer, or by a message that was asked for. Neither waits for the peer's
+// program, so the budget always comes back.
+void Sender::post_what_fits() {
+  while (!awaiting_budget_.empty()) {
+    std::unique_ptr<Send>& send = awaiting_budget_.front();
+    if (!moves_in_place(send->request.handle)) {
+      if (packed_bytes_ > budget_bytes_) return;
+      send->packed = datatypes().pack(send->request.handle);
+      packed_bytes_ += send->packed->bytes().size();
+    }
+    post(std::move(send));
+    awaiting_budget_.pop_front();
+    --waiting_aside_;
   }
-  const Channel offers = request.parking.channel(offers_channel);
-  post(offers, std::move(send), {});
 }
 
-void Sender::post(const Channel& channel, std::unique_ptr<Send> send, std::string_view label) {
+void Sender::drop_copy(Send& send) {
+  if (!send.packed) return;
+  packed_bytes_ -= send.packed->bytes().size();
+  send.packed.reset();
+  post_what_fits();
+}
+
+void Sender::post(std::unique_ptr<Send> send) {
   const Send& kept = *send;
+  const std::vector<ConstBuffer> pieces =
+      kept.packed ? std::vector{ConstBuffer(kept.packed->bytes())}
+                  : starpu::detail::pieces_of<ConstBuffer>(kept.request.handle);
   auto on_end = [this, send = std::move(send)](const Completion& done) mutable {
-    if (done.error.code == ErrorCode::rejected) {
-      const Channel parking = send->request.parking;  // The send may end inside its post.
-      const std::string_view why = why_parked(send->is_synchronous);
-      return post(parking, std::move(send), why);
-    }
-    check(done);
-    send->packed = {};  // StarPU may shut down once the request has finished.
-    transfers_.finish(std::move(send->request));
+    if (done.error.code != ErrorCode::rejected) check(done);
+    transfers_.run_aside([this, send = std::move(send), is_sent = done.ok()]() mutable {
+      drop_copy(*send);  // First, since StarPU may shut down once the request has finished.
+      if (!is_sent) return park(std::move(send));
+      transfers_.finish(send->request.handle, std::move(send->request.then));
+    });
   };
-  channel.send_gather(
-      kept.request.peer, kept.request.tag, kept.pieces, std::move(on_end),
-      {.priority = kept.priority,
-       .label = label,
-       .at_once = true,
-       .header = kept.request.parking.id() + (kept.is_synchronous ? synchronous : 0)});
+  offers_->channel(kept.channel)
+      .send_gather(kept.request.peer, kept.request.tag, pieces, std::move(on_end),
+                   {.priority = kept.priority,
+                    .at_once = true,
+                    .header = kept.request.parking + (kept.is_synchronous ? synchronous : 0)});
+}
+
+void Sender::park(std::unique_ptr<Send> send) {
+  const Send& kept = *send;
+  send->channel = send->request.parking;
+  transfers_.add_resting(1);
+  auto on_asked = [this, send = std::move(send)](const Completion& done) mutable {
+    check(done);
+    transfers_.add_resting(-1);
+    handle_ready(std::move(send));
+  };
+  offers_->channel(asking_channel(kept.request.parking))
+      .receive(kept.request.peer, kept.request.tag, {}, std::move(on_asked),
+               {.label = why_parked(kept.is_synchronous), .at_once = true});
 }
 
 }  // namespace landfall::starpu_mpi

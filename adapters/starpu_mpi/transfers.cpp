@@ -1,46 +1,49 @@
 #include "transfers.hpp"
 
 #include "landfall/adapters/detail/starpu_backlog.hpp"
+#include "mpi_progress.hpp"
 
 namespace landfall::starpu_mpi {
 
 void Transfers::begin(starpu_data_handle_t handle, starpu_data_access_mode mode,
                       bool keeps_task_order, Function<void()> on_ready) {
-  {
-    const std::lock_guard lock(mutex_);
-    ++pending_;
-    ++begun_;
-  }
+  add_pending(1);
   starpu_data_acquire_on_node_cb_sequential_consistency(
       handle, STARPU_MAIN_RAM, mode, [](void* job) { static_cast<Job*>(job)->run(); },
       Job::from(std::move(on_ready)), keeps_task_order ? 1 : 0);
 }
 
-void Transfers::finish(Request request) {
+void Transfers::finish(starpu_data_handle_t handle, Function<void()> then) {
   starpu::detail::ready_tasks.count();
-  starpu_data_release_on_node(request.handle, STARPU_MAIN_RAM);
-  if (!request.then) return count_down();
-  run_aside([this, then = std::move(request.then)]() mutable {
-    then();
-    count_down();
-  });
+  starpu_data_release_on_node(handle, STARPU_MAIN_RAM);
+  if (then) then();
+  add_pending(-1);
 }
 
-void Transfers::count_down() {
+bool Transfers::are_pending() {
   const std::lock_guard lock(mutex_);
-  if (--pending_ == 0) none_pending_.notify_all();
+  return counts_.pending > 0;
 }
 
-void Transfers::wait_for_all() {
+void Transfers::add(std::int64_t& count, int number) {
+  const std::lock_guard lock(mutex_);
+  count += number;
+  ++counts_.changes;
+  if (counts_.pending == counts_.resting) all_rest_.notify_all();
+}
+
+Transfers::Counts Transfers::wait(bool may_rest) {
+  const ProgramWaits waits;
   std::unique_lock lock(mutex_);
-  std::uint64_t begun_before = 0;
+  std::uint64_t changes_before = 0;
   do {
-    none_pending_.wait(lock, [this] { return pending_ == 0; });
-    begun_before = begun_;
+    all_rest_.wait(lock, [&] { return counts_.pending == (may_rest ? counts_.resting : 0); });
+    changes_before = counts_.changes;
     lock.unlock();
     starpu_task_wait_for_all();
     lock.lock();
-  } while (begun_ != begun_before);
+  } while (counts_.changes != changes_before);
+  return counts_;
 }
 
 }  // namespace landfall::starpu_mpi

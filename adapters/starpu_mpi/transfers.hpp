@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "channels.hpp"
 #include "datatypes.hpp"
 #include "landfall/channel.hpp"
 #include "landfall/thread_pool.hpp"
@@ -13,36 +14,27 @@
 // - If its receive is ready, it is accepted, straight into the handle where the layout allows.
 // - Otherwise it is accepted into memory of its own, if that fits the budget for early messages.
 // - Otherwise, or if it is synchronous, it is "parked". The offer is rejected, and the sender sends
-//   it again on a second channel. There it waits, at the sender, until the receiver has a buffer.
+//   the message on a second channel once the receiver has a buffer and asks for it.
 //
 // No offer stays open, so parked messages never keep a wanted one from being offered.
 //
-// Offers are decided and handles released on the network thread, as StarPU-MPI does on its own.
-// Any other thread would first have to win a core from StarPU's workers, which spin.
+// Offers are decided on the network thread. Handles are released on another, since StarPU pushes
+// every task that becomes ready inside that call, and the network thread must answer heartbeats.
 namespace landfall::starpu_mpi {
 
 /// One send or receive of a handle.
 struct Request {
   starpu_data_handle_t handle;
-  Channel parking;  ///< Its communicator's.
+  ChannelId parking;  ///< Its communicator's.
   Rank peer;
   Tag tag;
   Function<void()> then;  ///< Runs once the handle has been released. It may be empty.
 };
 
-/// All offers share a channel, since a rank must take early messages of communicators that it has
-/// yet to use. Each communicator has an even channel for its parked messages, and the next for its
-/// barriers.
-inline constexpr ChannelId offers_channel = 0;
-
 /// The label of a parked transfer, which Landfall's warning about a long wait shows at both ends.
 inline std::string_view why_parked(bool is_synchronous) {
   return is_synchronous ? "synchronous" : "early budget is full";
 }
-
-/// An offer's header is its parking channel, plus this if the send may finish only once its receive
-/// is ready.
-inline constexpr std::uint32_t synchronous = 1;
 
 inline void check(const Completion& done) {
   if (!done.ok()) fail("{}", done.error.message);
@@ -51,28 +43,38 @@ inline void check(const Completion& done) {
 /// What sends and receives share.
 class Transfers {
  public:
-  explicit Transfers(Datatypes& datatypes) : datatypes_(datatypes) {}
+  struct Counts {
+    std::int64_t pending = 0;
+    std::int64_t resting = 0;  ///< Those pending ones that only a peer's next step can move.
+    std::uint64_t changes = 0;
+  };
 
   /// Runs `on_ready` once the tasks before it allow that access, perhaps before it returns.
   void begin(starpu_data_handle_t handle, starpu_data_access_mode mode, bool keeps_task_order,
              Function<void()> on_ready);
-  void finish(Request request);
-  /// Returns once no transfer or task is left. Each may start the other.
-  void wait_for_all();
+  /// Call it from `run_aside`.
+  void finish(starpu_data_handle_t handle, Function<void()> then);
+  /// For work without a handle that barriers must wait for.
+  void add_pending(int number) { add(counts_.pending, number); }
+  void add_resting(int number) { add(counts_.resting, number); }
+  bool are_pending();
 
-  Datatypes& datatypes() { return datatypes_; }
-  /// For the program's own code: its callbacks and its packing. That may take long, and may call
-  /// MPI, which only one thread at a time may do. It runs in order.
+  /// Returns once no transfer or task is left. Each may start the other.
+  void wait_for_all() { wait(false); }
+  /// The same, but it leaves the transfers that rest.
+  Counts settle() { return wait(true); }
+
+  /// For all that may take long or may call MPI, which only one thread at a time may do: releases,
+  /// copies, packing and the program's callbacks. It runs in order.
   void run_aside(Function<void()> work) { aside_.submit(std::move(work)); }
 
  private:
-  void count_down();
+  void add(std::int64_t& count, int number);
+  Counts wait(bool may_rest);
 
-  Datatypes& datatypes_;
   std::mutex mutex_;
-  std::condition_variable none_pending_;
-  std::uint64_t pending_ = 0;
-  std::uint64_t begun_ = 0;
+  std::condition_variable all_rest_;
+  Counts counts_;
   ThreadPool aside_{1};
 };
 

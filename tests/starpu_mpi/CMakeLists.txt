@@ -37,6 +37,36 @@ starpu_mpi_failure(stall "early budget is full")
 set_tests_properties(StarPuMpi.stall StarPuMpi.order_over_budget PROPERTIES
   ENVIRONMENT "LANDFALL_EARLY_BUDGET=2MiB;LANDFALL_WARN_AFTER=1s")
 
+add_library(starpu_mpi_early_type SHARED early_type.cpp)
+target_compile_definitions(starpu_mpi_early_type PUBLIC OMPI_SKIP_MPICXX)
+target_link_libraries(starpu_mpi_early_type PUBLIC PkgConfig::starpu_mpi MPI::MPI_C)
+add_executable(starpu_mpi_mixed mixed.cpp mixed_communicators.cpp mixed_transfers.cpp)
+target_compile_definitions(starpu_mpi_mixed PRIVATE OMPI_SKIP_MPICXX)
+target_link_libraries(starpu_mpi_mixed PRIVATE PkgConfig::starpu_mpi MPI::MPI_C)
+
+# A case of mixed.cpp. A second argument is the message that must end it.
+function(starpu_mpi_mixed case)
+  starpu_mpi_test(${case} $<TARGET_FILE:starpu_mpi_mixed> ${case})
+  set_tests_properties(StarPuMpi.${case} PROPERTIES PROCESSORS 2
+    ENVIRONMENT "RANKS=2;LANDFALL_EARLY_BUDGET=4MiB"
+    PASS_REGULAR_EXPRESSION "${ARGN}" FAIL_REGULAR_EXPRESSION "expected that")
+endfunction()
+foreach(case twin_for_each_solve twins_on_different_ranks inter_barrier freed_job outsider
+             callback_order barrier_before_send barrier_ends_a_chain parked_behind_a_tile
+             packed_sends slow_release no_peer own_mpi own_mpi_serialized start_in_turn no_shutdown
+             without_mpirun)
+  starpu_mpi_mixed(${case})
+endforeach()
+starpu_mpi_mixed(inter_transfer "an inter-communicator is not supported")
+starpu_mpi_mixed(early_exit "landfall-starpu-mpi: [^\n]*rank 1")
+set_property(TEST StarPuMpi.early_exit APPEND PROPERTY
+  ENVIRONMENT OMPI_MCA_orte_allowed_exit_without_sync=1)
+set_property(TEST StarPuMpi.without_mpirun PROPERTY ENVIRONMENT RANKS=none LANDFALL_SPARES=1)
+# The loader sets up the later of two preloaded libraries first.
+add_test(NAME StarPuMpi.early_type COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run
+  $<TARGET_FILE:landfall-starpu-mpi>:$<TARGET_FILE:starpu_mpi_early_type> ${program} swap)
+set_tests_properties(StarPuMpi.early_type PROPERTIES LABELS starpu_mpi PROCESSORS 4 TIMEOUT 120)
+
 # Debian's builds of StarPU's own examples, but for those that do not pass on Open MPI either.
 file(GLOB examples ${starpu_mpi_LIBDIR}/starpu/mpi/*)
 list(FILTER examples EXCLUDE REGEX "stencil5_lb|plu_example")

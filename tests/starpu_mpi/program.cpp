@@ -3,7 +3,6 @@
 
 #include <dlfcn.h>
 #include <starpu_mpi.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -17,44 +16,13 @@
 #include <utility>
 #include <vector>
 
+#include "support.hpp"
+
 namespace {
 
 bool has_larger_conf = false;
-int rank = 0;
-int peer = 0;
 MPI_Comm pair = MPI_COMM_NULL;
 int minor_version = STARPU_MINOR_VERSION;
-
-void expect(bool holds, const char* what) {
-  if (holds) return;
-  std::fprintf(stderr, "rank %d: expected that %s\n", rank, what);
-  std::_Exit(EXIT_FAILURE);
-}
-
-struct Vector {
-  Vector(std::uint32_t size, int value) : values(size, value) {
-    starpu_vector_data_register(&handle, STARPU_MAIN_RAM,
-                                reinterpret_cast<std::uintptr_t>(values.data()), size, sizeof(int));
-  }
-  ~Vector() { starpu_data_unregister(handle); }
-
-  [[nodiscard]] bool holds_only(int value) const {
-    starpu_data_acquire(handle, STARPU_R);
-    const bool holds = std::ranges::count(values, value) == std::ssize(values);
-    starpu_data_release(handle);
-    return holds;
-  }
-
-  std::vector<int> values;
-  starpu_data_handle_t handle = nullptr;
-};
-
-void send(const Vector& data, int tag, MPI_Comm comm = MPI_COMM_WORLD) {
-  starpu_mpi_send(data.handle, peer, tag, comm);
-}
-void receive(const Vector& data, int tag, MPI_Comm comm = MPI_COMM_WORLD) {
-  starpu_mpi_recv(data.handle, peer, tag, comm, MPI_STATUS_IGNORE);
-}
 
 /// Both send before they receive, which works only if early messages are kept.
 void swap() {
@@ -96,12 +64,6 @@ void synchronous() {
   expect(is_done == 0, "a synchronous send waits for its receive");
   send(signal, 2);
   starpu_mpi_wait(&request, MPI_STATUS_IGNORE);
-}
-
-long peak_resident_kib() {
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  return usage.ru_maxrss;
 }
 
 /// Blocks of 1 MiB come long before their receives, and the last is wanted first.

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <mpi.h>
+
+#include <functional>
+
+#include "landfall/options.hpp"
+
+namespace landfall::starpu_mpi {
+
+/// From the `LANDFALL_*` variables, but for those that give a rank or a way to join.
+Options options_for(Rank rank, Rank size);
+
+/// For a Landfall job that has the ranks of `job`. Joining with them starts a collective of MPI,
+/// calls `on_started`, and then needs `job` no more.
+Options options_for(MPI_Comm job, const std::function<void()>& on_started);
+
+}  // namespace landfall::starpu_mpi

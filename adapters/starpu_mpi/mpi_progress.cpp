@@ -1,0 +1,94 @@
+#include "mpi_progress.hpp"
+
+#include <mutex>
+
+#include "interpose.hpp"
+
+namespace landfall::starpu_mpi {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::mutex inside_mpi;  // So that no wait ends meanwhile.
+std::atomic<int> waits{0};
+
+void probe() {
+  constexpr int steps = 32;            // Each moves only a piece of a large message.
+  constexpr int unlikely_tag = 32767;  // A probe that finds a message need not move anything.
+  for (int step = 0, is_found = 0; step < steps; ++step)
+    MPI_Iprobe(0, unlikely_tag, MPI_COMM_SELF, &is_found, MPI_STATUS_IGNORE);
+}
+
+}  // namespace
+
+bool threads_may_share_mpi() {
+  int level = MPI_THREAD_SINGLE;
+  MPI_Query_thread(&level);
+  return level == MPI_THREAD_MULTIPLE;
+}
+
+// A worker's wait says nothing about the thread that calls MPI.
+ProgramWaits::ProgramWaits() : is_counted_(starpu_worker_get_id() < 0) {
+  if (is_counted_) ++waits;
+}
+
+ProgramWaits::~ProgramWaits() {
+  if (!is_counted_) return;
+  const std::lock_guard lock(inside_mpi);
+  --waits;
+}
+
+MpiProgress::MpiProgress(Transfers& transfers, std::function<bool()> is_needed)
+    : transfers_(transfers),
+      is_needed_(std::move(is_needed)),
+      thread_([this, stopped = stop_.get_future()] { watch(stopped); }) {}
+
+MpiProgress::~MpiProgress() { stop_.set_value(); }
+
+void MpiProgress::lend_a_moment() {
+  if (!wants_a_moment_.exchange(false)) return;
+  const ProgramWaits moment;
+  enter().wait_for(10ms);  // The caller may be a callback, which the entry has to wait for.
+}
+
+void MpiProgress::watch(const std::future<void>& stopped) {
+  std::future<void> entry;
+  bool was_needed = false;
+  while (stopped.wait_for(was_needed && entry.valid() ? 10ms : 100ms) !=
+         std::future_status::ready) {
+    const bool is_needed = is_needed_();
+    if (!std::exchange(was_needed, is_needed) || !is_needed) {
+      entry = {};
+    } else if (!entry.valid() || entry.wait_for(0s) == std::future_status::ready) {
+      wants_a_moment_ = !may_share_;
+      entry = enter();
+    }
+  }
+}
+
+std::future<void> MpiProgress::enter() {
+  std::promise<void> done;
+  std::future<void> future = done.get_future();
+  transfers_.run_aside([may_share = may_share_, done = std::move(done)]() mutable {
+    const std::lock_guard lock(inside_mpi);
+    if (may_share || waits > 0) probe();
+    done.set_value();
+  });
+  return future;
+}
+
+}  // namespace landfall::starpu_mpi
+
+#define WAITS_IN(result, function, parameters, arguments) \
+  extern "C" result function parameters {                 \
+    const landfall::starpu_mpi::ProgramWaits waits;       \
+    return LANDFALL_REPLACED(function) arguments;         \
+  }
+
+WAITS_IN(int, starpu_task_wait_for_all, (), ())
+WAITS_IN(int, starpu_task_wait_for_n_submitted, (unsigned n), (n))
+WAITS_IN(int, starpu_task_wait, (starpu_task * task), (task))
+WAITS_IN(int, starpu_tag_wait, (starpu_tag_t id), (id))
+WAITS_IN(int, starpu_data_acquire, (starpu_data_handle_t handle, starpu_data_access_mode mode),
+         (handle, mode))
+WAITS_IN(void, starpu_data_unregister, (starpu_data_handle_t handle), (handle))

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <future>
+#include <thread>
+
+#include "transfers.hpp"
+
+// MPI moves the program's own requests only while some thread is inside it. StarPU-MPI's thread is,
+// for as long as a transfer is pending, and programs count on that.
+namespace landfall::starpu_mpi {
+
+bool threads_may_share_mpi();
+
+/// While it lives, its thread is in a wait, and makes no call of MPI.
+class ProgramWaits {
+ public:
+  ProgramWaits();
+  ProgramWaits(const ProgramWaits&) = delete;
+  ProgramWaits& operator=(const ProgramWaits&) = delete;
+  ~ProgramWaits();
+
+ private:
+  bool is_counted_;
+};
+
+/// Enters MPI now and then, once transfers or barriers have been pending for a while. Unless
+/// threads may share MPI, it does so only while the program waits.
+class MpiProgress {
+ public:
+  MpiProgress(Transfers& transfers, std::function<bool()> is_needed);
+  ~MpiProgress();
+
+  /// For a program that waits by testing, and so is seldom found inside a call.
+  void lend_a_moment();
+
+ private:
+  void watch(const std::future<void>& stopped);
+  std::future<void> enter();
+
+  Transfers& transfers_;
+  std::function<bool()> is_needed_;
+  const bool may_share_ = threads_may_share_mpi();
+  std::atomic<bool> wants_a_moment_{false};
+  std::promise<void> stop_;
+  std::jthread thread_;
+};
+
+}  // namespace landfall::starpu_mpi

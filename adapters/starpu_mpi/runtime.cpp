@@ -1,0 +1,64 @@
+#include "runtime.hpp"
+
+#include <numeric>
+
+#include "joining.hpp"
+
+namespace landfall::starpu_mpi {
+
+Runtime::Runtime(MPI_Comm job)
+    : options_(options_for(job, [this] { exchange_started_.set_value(); })), communicators_(job) {
+  mpi_progress_.emplace(*transfers_,
+                        [this] { return transfers_->are_pending() || barriers_.are_pending(); });
+  const bool may_join_later = threads_may_share_mpi();
+  const std::future<void> started = exchange_started_.get_future();
+  std::packaged_task<Node()> joining([this] { return join(); });
+  node_ = joining.get_future();
+  transfers_->run_aside(std::move(joining));
+  started.wait();
+  if (may_join_later) {
+    node_.wait_for(std::chrono::seconds(1));
+  } else if (node_.wait_for(options_.warn_after) != std::future_status::ready) {
+    fmt::print(stderr,
+               "landfall-starpu-mpi: rank {} waits for all others to start StarPU-MPI. It could go "
+               "on meanwhile if MPI were started with MPI_THREAD_MULTIPLE\n",
+               options_.rank);
+    node_.wait();
+  }
+}
+
+Node Runtime::join() try {
+  Node node = Node::join(options_, *queue_);
+  receiver_.serve(node.channel(offers_channel));
+  sender_.start(node.channel(offers_channel));
+  node.on_peer_event([this](const PeerEvent& event) { handle(event); });
+  // Landfall knows nothing of a receive that waits for an offer, and would not look for a loss.
+  node.watch(Sources::any());
+  return node;
+} catch (const std::exception& error) {
+  fail("{}", error.what());
+}
+
+void Runtime::handle(const PeerEvent& event) {
+  if (is_ending_) return;
+  if (event.kind == PeerEvent::Kind::left) receiver_.handle_left(event.peer);
+  if (event.kind == PeerEvent::Kind::lost)
+    fail("rank {} gives up on rank {}: {}", options_.rank, event.peer, event.cause);
+}
+
+void Runtime::settle_with_all() {
+  std::vector<int> everyone(options_.size);
+  std::iota(everyone.begin(), everyone.end(), 0);
+  barriers_.settle(everyone);
+}
+
+Runtime::~Runtime() {
+  is_ending_ = true;
+  // Jobs that are still queued or running use the other members, so their threads end first.
+  mpi_progress_.reset();
+  node_.get().close();
+  queue_.reset();
+  transfers_.reset();
+}
+
+}  // namespace landfall::starpu_mpi
