@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "landfall/completion.hpp"
+#include "landfall/wait_observer.hpp"
 
 namespace landfall {
 
@@ -16,6 +17,7 @@ Result block_on(Post post) {
   post([promise = std::move(promise)](Result result) mutable {
     promise.set_value(std::move(result));
   });
+  detail::WaitObserver::wait_for(future);
   return future.get();
 }
 

@@ -301,6 +301,54 @@ TEST_P(OpenMpTeam, EndsUnderASteadyStreamOfCallbacks) {
   EXPECT_EQ(stream_ended.get_future().wait_for(1min), std::future_status::ready);
 }
 
+TEST_P(OpenMpTeam, ReturnsTheFirstFailureAlthoughASuccessCameBeforeIt) {
+  const auto start = [](const Finish& finish) {
+    finish({});
+    finish({.error = {ErrorCode::too_large, "first"}});
+    finish({.error = {ErrorCode::cancelled, "second"}});
+    finish({});
+  };
+  EXPECT_EQ(queue->run(start, GetParam()).error.code, ErrorCode::too_large);
+}
+
+void wait_for_a_later_callback() {
+  block_on([](Callback then) {
+    submit(*OpenMp::queue, [then = std::move(then)]() mutable { then({}); });
+  });
+}
+
+TEST_P(OpenMpTeam, ATaskMayWaitForACallbackAfterTheFinish) {
+  run([&](const Finish& finish) {
+    finish({});
+    make_a_task([&] {
+      for (; intact < 100; ++intact) wait_for_a_later_callback();
+    });
+  });
+  EXPECT_EQ(intact, 100);
+}
+
+TEST_P(OpenMpTeam, MoreCallbacksMayWaitThanItHasThreadsAndNoTwoShareANumber) {
+  constexpr Tag count = 40;
+  std::vector<std::atomic<int>> users(GetParam());
+  const auto use_own_data = [&] {
+    EXPECT_EQ(++users.at(omp_get_thread_num()), 1);
+    std::this_thread::sleep_for(200us);
+    --users.at(omp_get_thread_num());
+  };
+  run([&](const Finish& finish) {
+    for (Tag job = 0; job < count; ++job) {
+      submit(*queue, [&] {
+        use_own_data();
+        wait_for_a_later_callback();
+        use_own_data();
+        ++intact;
+      });
+    }
+    submit(*queue, [finish] { finish({}); });
+  });
+  EXPECT_EQ(intact, count);
+}
+
 INSTANTIATE_TEST_SUITE_P(Threads, OpenMpTeam, testing::Values(1, 2, 4));
 
 /// Returns whether the task that would send the block ran although the block was never filled.
@@ -375,6 +423,76 @@ TEST_F(OpenMp, ABlockedCallbackHoldsUpNoOtherOfItsBatch) {
     queue->push(std::move(batch));
   };
   queue->run(start, 3);
+}
+
+TEST_F(OpenMp, ACallbackRunsWhileEveryWorkerIsHeldBeforeOrAfterTheFinish) {
+  for (const bool is_finished : {false, true}) {
+    const auto start = [&](const Finish& finish) {
+      if (is_finished) finish({});
+      const auto has_run = std::make_shared<std::atomic<bool>>();
+      submit(*queue, [has_run] { *has_run = true; });
+      EXPECT_TRUE(comes_true([&] { return has_run->load(); }));
+      finish({});
+    };
+    queue->run(start, 2);
+  }
+}
+
+void queue_tasks_behind_one(const std::atomic<bool>* must_hurry, std::atomic<Tag>* hurried,
+                            const Work* first) {
+  std::atomic<bool> are_queued = false;
+#pragma omp task depend(out : *hurried) shared(are_queued)
+  {
+    while (!are_queued) std::this_thread::sleep_for(1ms);
+  }
+  for (int task = 0; task < 4000; ++task) {
+#pragma omp task depend(in : *hurried)
+    {
+      (*first)();
+      if (*must_hurry) {
+        ++*hurried;
+      } else {
+        std::this_thread::sleep_for(10ms);
+      }
+    }
+  }
+  are_queued = true;
+#pragma omp taskwait
+}
+
+TEST_F(OpenMp, ACallbackPassesMoreTasksThanTheRuntimeQueues) {
+  std::atomic<bool> has_run = false;
+  std::atomic<int> begun = 0;
+  const Work first = [&] {
+    if (++begun == 10) submit(*queue, [&] { has_run = true; });
+  };
+  const auto start = [&](const Finish& finish) {
+    queue_tasks_behind_one(&has_run, &intact, &first);
+    node->drain(finish);
+  };
+  queue->run(start, 4);
+  EXPECT_GT(intact, 2000);
+}
+
+TEST_F(OpenMp, ATeamOfOneRunsNoCallbackBesideASlowOne) {
+  const auto start = [&](const Finish& finish) {
+    submit(*queue, [&, finish] {
+      ++intact;
+      finish({});
+    });
+    std::this_thread::sleep_for(1300ms);
+    EXPECT_EQ(intact, 0);
+  };
+  queue->run(start, 1);
+}
+
+TEST_F(OpenMp, ACallbackOutsideAnyRegionMayWaitForALaterOne) {
+  block_on([](Callback then) {
+    submit(*queue, [then = std::move(then)]() mutable {
+      wait_for_a_later_callback();
+      then({});
+    });
+  });
 }
 
 TEST_F(OpenMp, ATeamOfOneWorksInsideALargerTeam) {

@@ -2,9 +2,10 @@
 
 #include <omp.h>
 
-#include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <utility>
 
 #include "landfall/adapters/detail/openmp_team.hpp"
@@ -14,17 +15,21 @@
 namespace landfall::openmp {
 
 /// Ends one `TeamQueue::run`, which returns the argument. Any thread may call it or a copy of it,
-/// and only the first call counts. It can be an operation's callback: `node.drain(finish)`.
+/// and of the calls before `run` returns, the first failure counts. It can be an operation's
+/// callback: `node.drain(finish)`.
 using Finish = std::function<void(Completion)>;
 
 /// Runs each callback as an OpenMP task, which may create further tasks.
 ///
 /// Outside `run`, a thread of the queue's own runs the callbacks one at a time, and so do any tasks
-/// that they create.
+/// that they create. It also steps in when the team takes none.
 class TeamQueue final : public ReadyQueue {
  public:
   /// Runs what is queued, and what that queues in turn.
-  ~TeamQueue() override { stand_in_.reset(); }
+  ~TeamQueue() override {
+    stand_in_.reset();
+    team_->end_spares();
+  }
 
   /// Opens a parallel region whose first task is `start`. Returns once that task's argument has
   /// been called and all tasks have ended. Throws `Exception` if another `run` has not returned.
@@ -37,18 +42,23 @@ class TeamQueue final : public ReadyQueue {
                       "a team needs a first task, and at least one thread");
     }
     struct Outcome {
-      std::atomic<bool> is_set{false};
-      Completion completion;
+      std::mutex mutex;
+      std::optional<Completion> completion;
     };
     const std::shared_ptr<detail::Team> team = team_;  // A callback may destroy this queue.
     const auto outcome = std::make_shared<Outcome>();
     const Finish finish = [team, outcome](Completion done) {
-      if (outcome->is_set.exchange(true)) return;
-      outcome->completion = std::move(done);
-      team->shared_from_this()->close();  // Closing lets `run` destroy this function.
+      // Callbacks run in any order, so a drain's success may come before a failure that it covers.
+      std::unique_lock lock(outcome->mutex);
+      const bool is_first = !outcome->completion;
+      if (is_first || (outcome->completion->ok() && !done.ok()))
+        outcome->completion = std::move(done);
+      lock.unlock();
+      if (is_first) team->shared_from_this()->close();  // Closing lets `run` destroy this function.
     };
     team->open([&] { start(finish); }, threads);
-    return std::move(outcome->completion);
+    const std::lock_guard lock(outcome->mutex);
+    return *outcome->completion;
   }
 
   void push(Batch batch) noexcept override {

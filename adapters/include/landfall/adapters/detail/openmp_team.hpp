@@ -2,6 +2,9 @@
 //
 // Only a member of a team can give it tasks. So the team's first thread, the dispatcher, sleeps
 // until jobs come and then creates "runner" tasks, each of which runs jobs until none is left.
+//
+// Whenever the team cannot take jobs, the queue's own threads do: the stand-in, or a spare while
+// that one waits. Their thread number is 0, by which programs pick their data, so they take turns.
 #pragma once
 
 #include <omp.h>
@@ -12,28 +15,36 @@
 #include <memory>
 #include <mutex>
 #include <span>
+#include <thread>
 #include <utility>
 #include <vector>
 
 #include "landfall/adapters/detail/busy_time.hpp"
+#include "landfall/adapters/detail/spare_threads.hpp"
 #include "landfall/adapters/detail/waiting_jobs.hpp"
 #include "landfall/adapters/detail/wake_up.hpp"
+#include "landfall/adapters/detail/watchdog.hpp"
 #include "landfall/error.hpp"
 #include "landfall/on_cores.hpp"
+#include "landfall/wait_observer.hpp"
 
 namespace landfall::openmp::detail {
 
 /// The state of a `TeamQueue`, which its nodes share.
 class Team final : public ReadyQueue, private Job, public std::enable_shared_from_this<Team> {
  public:
-  /// `stand_in` runs the jobs while no region is open.
-  explicit Team(std::shared_ptr<ReadyQueue> stand_in) : stand_in_(std::move(stand_in)) {}
+  explicit Team(std::shared_ptr<ReadyQueue> stand_in) : stand_in_(std::move(stand_in)) {
+    watchdog_.start([this] {
+      look();
+      return false;
+    });
+  }
 
   void push(Batch batch) noexcept override {
     if (jobs_.size() == 0) waiting_for_.begin();
     jobs_.push(std::move(batch));
-    if (!is_open_) return wake_the_stand_in();
-    if (unstarted_ < workers_) dispatcher_.wake();
+    call_own_threads();
+    if (is_open_ && unstarted_ < workers_) dispatcher_.wake();
   }
 
   /// Runners queue behind the program's tasks, so jobs wait whichever kind keeps the team busy.
@@ -45,6 +56,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   /// It holds from the next region on.
   void confine_workers(std::span<const unsigned> cores) override {
     stand_in_->confine_workers(cores);
+    watchdog_.confine(cores);
     const std::lock_guard lock(cores_mutex_);
     cores_.assign(cores.begin(), cores.end());
   }
@@ -58,7 +70,11 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
       throw Exception(ErrorCode::invalid_argument, "this TeamQueue is already running a team");
     }
     must_close_ = false;
-    wait_for_the_stand_in();
+    is_overdue_ = false;
+    // The team begins after the callback that is running, unless that one is the caller.
+    const bool had_the_turn = turn_holder_ == std::this_thread::get_id();
+    if (!had_the_turn) take_the_turn();
+    give_up_the_turn();
     waiting_for_.begin();
     jobs_.push(Batch(Job::from(std::move(first))));
     std::unique_lock lock(cores_mutex_);
@@ -67,6 +83,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
 #pragma omp parallel num_threads(threads)
     {
       const OnCores confined(cores);
+      const Role member(*this, {.is_member = true});
       if (omp_get_num_threads() == 1) {
         work_alone();
       } else if (omp_get_thread_num() == 0) {
@@ -78,23 +95,67 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     }
     workers_ = 1;
     is_open_ = false;
-    if (jobs_.size() > 0) wake_the_stand_in();
+    if (had_the_turn) take_the_turn();
+    call_own_threads();
   }
 
   void close() {
     must_close_ = true;
     dispatcher_.wake();
+    call_own_threads();  // The tasks that are left may wait for callbacks.
+  }
+
+  /// A callback or exit() cannot wait for them, since they may be waiting for the caller.
+  void end_spares() {
+    if (!landfall::detail::WaitObserver::is_on_this_thread() && !exits_under_a_node())
+      spares_.wait_for_all();
+    watchdog_.stop();
   }
 
  private:
+  using Watchdog = landfall::detail::Watchdog;
+
+  /// What the calling thread is, except while it sleeps in `block_on`.
+  class Role final : landfall::detail::WaitObserver {
+   public:
+    struct Kind {
+      bool is_member = false;
+      bool has_the_turn = false;
+    };
+
+    Role(Team& team, Kind kind) : team_(team), kind_(kind) {
+      if (kind_.has_the_turn) team_.take_the_turn();
+    }
+    ~Role() {
+      if (kind_.has_the_turn) team_.give_up_the_turn();
+    }
+
+   private:
+    void begin_wait() override {
+      ++team_.waiting_;
+      if (kind_.is_member) ++team_.waiting_members_;
+      if (kind_.has_the_turn) team_.give_up_the_turn();
+      team_.call_own_threads();
+    }
+    void end_wait() override {
+      if (kind_.is_member) --team_.waiting_members_;
+      if (kind_.has_the_turn) team_.take_the_turn();
+      --team_.waiting_;
+    }
+
+    Team& team_;
+    Kind kind_;
+  };
+
   static constexpr std::chrono::milliseconds first_retry{1};
   static constexpr std::chrono::milliseconds longest_retry{32};
 
   /// OpenMP does not promise that another thread ever takes a task, and libomp can miss the wake-up
   /// of a thread that is just falling asleep. So while runners stay unstarted, this makes more.
   void dispatch() {
+    is_dispatching_ = true;
     auto retry = first_retry;
-    for (bool is_overdue = false; !must_close_;) {
+    for (bool is_overdue = false; !may_close();) {
       const std::size_t wanted = std::min<std::size_t>(jobs_.size(), workers_);
       const std::size_t unstarted = unstarted_;
       for (std::size_t n = unstarted; n < wanted; ++n) make_a_runner();
@@ -108,6 +169,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
       }
       retry = is_overdue ? std::min(2 * retry, longest_retry) : first_retry;
     }
+    is_dispatching_ = false;
   }
 
   void make_a_runner() {
@@ -118,6 +180,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
       // A runtime whose queues are full runs a task at once. If a job held the dispatcher, idle
       // threads would get no others, so it leaves them for its next try.
       if (omp_get_thread_num() != 0) {
+        is_overdue_ = false;
         while (Job* const job = jobs_.pop()) {
           // A task for each, so that a job's `taskwait` and `depend` reach only its own tasks.
 #pragma omp task if (false) firstprivate(job)
@@ -129,16 +192,43 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   }
 
   void work_alone() {
-    while (!must_close_) {
-      if (Job* const job = jobs_.pop()) {
-        // No other thread would run the job's tasks while this one slept.
+    while (!may_close()) {
+      if (!run_one_alone()) dispatcher_.sleep();
+    }
+  }
+
+  bool run_one_alone() {
+    const Role alone(*this, {.is_member = true, .has_the_turn = true});
+    Job* const job = jobs_.pop();
+    if (job == nullptr) return false;
+      // No other thread would run the job's tasks while this one slept.
 #pragma omp taskgroup
 #pragma omp task if (false) firstprivate(job)
-        job->run();
-      } else {
-        dispatcher_.sleep();
-      }
-    }
+    job->run();
+    return true;
+  }
+
+  void take_the_turn() {
+    turn_.lock();
+    turn_holder_ = std::this_thread::get_id();
+  }
+  void give_up_the_turn() {
+    turn_holder_ = std::thread::id();
+    turn_.unlock();
+  }
+
+  [[nodiscard]] bool may_close() const { return must_close_ && owed_ == 0; }
+
+  [[nodiscard]] bool needs_own_threads() const {
+    return !is_open_ || must_close_ || is_overdue_ || waiting_members_ >= workers_;
+  }
+
+  void call_own_threads() {
+    if (jobs_.size() == 0) return;
+    watchdog_.notice();
+    if (!needs_own_threads()) return;
+    if (waiting_ > 0) watchdog_.look_now();  // The stand-in may be one of those.
+    wake_the_stand_in();
   }
 
   void wake_the_stand_in() {
@@ -147,18 +237,39 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     stand_in_->push(Batch(this));
   }
 
-  /// The stand-in's thread number is 0, as one of the team's is, so they must never both run jobs.
-  void wait_for_the_stand_in() { const std::lock_guard lock(standing_in_); }
+  /// On the watchdog.
+  void look() {
+    if (is_dispatching_ && watchdog_.waited() >= Watchdog::patience) is_overdue_ = true;
+    if (!needs_own_threads()) return;
+    if (!is_stand_in_busy_) return wake_the_stand_in();
+    if (turn_holder_ != std::thread::id() || is_spare_due_.exchange(true)) return;
+    const auto serve = [self = shared_from_this()] {
+      while (self->run_one_outside()) continue;
+    };
+    if (!spares_.start(serve)) is_spare_due_ = false;
+  }
 
   /// On the stand-in. It runs only the jobs that are here now, so that its pool can be destroyed
   /// while more keep coming.
   void run() noexcept override {
     const std::shared_ptr<Team> self = std::move(self_);
+    is_stand_in_busy_ = true;
     is_stand_in_due_ = false;
-    const std::lock_guard lock(standing_in_);
-    for (std::size_t left = jobs_.size(); left > 0 && !is_open_; --left) {
-      if (Job* const job = jobs_.pop()) job->run();
-    }
+    for (std::size_t left = jobs_.size(); left > 0 && run_one_outside();) --left;
+    is_stand_in_busy_ = false;
+  }
+
+  /// On one of the queue's own threads. False if it has nothing more to do.
+  bool run_one_outside() {
+    const Role outside(*this, {.has_the_turn = true});
+    is_spare_due_ = false;
+    // Counted before the job is taken, since a later job may close the team at any moment.
+    const bool is_owed = is_open_ && !must_close_;
+    if (is_owed) ++owed_;
+    Job* const job = needs_own_threads() ? jobs_.pop() : nullptr;
+    if (job != nullptr) job->run();
+    if (is_owed && --owed_ == 0 && must_close_) dispatcher_.wake();
+    return job != nullptr;
   }
 
   landfall::detail::WaitingJobs jobs_;
@@ -172,9 +283,19 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   std::vector<unsigned> cores_;
 
   std::shared_ptr<ReadyQueue> stand_in_;
-  std::recursive_mutex standing_in_;  // Recursive, since the stand-in's job may open a region.
   std::atomic<bool> is_stand_in_due_{false};
+  std::atomic<bool> is_stand_in_busy_{false};
   std::shared_ptr<Team> self_;  // While the stand-in is due.
+  std::mutex turn_;
+  std::atomic<std::thread::id> turn_holder_{};
+  std::atomic<unsigned> owed_{0};  ///< Jobs on the queue's own threads that the region waits for.
+  std::atomic<unsigned> waiting_{0};  ///< Threads in `block_on`.
+  std::atomic<unsigned> waiting_members_{0};
+  std::atomic<bool> is_dispatching_{false};
+  std::atomic<bool> is_overdue_{false};  ///< Until a runner starts again.
+  std::atomic<bool> is_spare_due_{false};
+  landfall::detail::SpareThreads spares_;
+  Watchdog watchdog_{jobs_};
 };
 
 }  // namespace landfall::openmp::detail
