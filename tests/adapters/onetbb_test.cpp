@@ -9,6 +9,7 @@
 #include <latch>
 
 #include "landfall/adapters/flow_graph.hpp"
+#include "submit.hpp"
 #include "two_ranks.hpp"
 
 namespace landfall::test {
@@ -22,19 +23,6 @@ class OneTbb : public TwoRanks {
  public:
   static inline tbb::task_arena* arena = nullptr;
 };
-
-void submit(ReadyQueue& queue, Function<void()> function) {
-  queue.push(Batch(Job::from(std::move(function))));
-}
-
-void run_and_wait(ReadyQueue& queue, Function<void()> function) {
-  block_on<bool>([&](auto answer) {
-    submit(queue, [&, answer = std::move(answer)]() mutable {
-      function();
-      answer(true);
-    });
-  });
-}
 
 /// Since this thread's first call.
 std::ptrdiff_t stack_in_use() {

@@ -1,8 +1,11 @@
 // Runs jobs as tasks of a oneTBB arena, through oneTBB's public interface only.
 //
-// Jobs wait here, and a "runner" task runs them until none is left. A runner is the body of a flow
-// graph node that has a priority. Threads look for such a task between any two others, also while
-// they wait inside one, but never while they are inside another runner. So jobs do not nest.
+// Jobs wait here, and a "runner" task runs them until none is left. A runner follows a "signal",
+// which is the body of a flow graph node that has a priority. Threads look for such a task between
+// any two others, also while they wait inside one.
+//
+// A runner starts no job inside another, nor on a stack that is half used. Both rules give way once
+// jobs are overdue, since those jobs may be what everything waits for. That is a "stall".
 #pragma once
 
 #include <oneapi/tbb/flow_graph.h>
@@ -17,18 +20,21 @@
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
-#include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <thread>
 #include <utility>
 
 #include "landfall/adapters/detail/busy_time.hpp"
 #include "landfall/adapters/detail/onetbb_cores.hpp"
 #include "landfall/adapters/detail/onetbb_exit.hpp"
+#include "landfall/adapters/detail/onetbb_spares.hpp"
 #include "landfall/adapters/detail/stack.hpp"
 #include "landfall/adapters/detail/waiting_jobs.hpp"
+#include "landfall/adapters/detail/watchdog.hpp"
 #include "landfall/thread_pool.hpp"
 
 namespace landfall::onetbb::detail {
@@ -38,9 +44,15 @@ class ArenaTasks final : public ReadyQueue, private Job {
  public:
   explicit ArenaTasks(tbb::task_arena& arena) : arena_(arena) {
     arena_.execute([this] { graph_.emplace(context_); });  // A graph keeps the arena that made it.
-    runners_.emplace(
-        *graph_, tbb::flow::unlimited, [this](bool is_idle) { start_runner(is_idle); },
+    signals_.emplace(
+        *graph_, tbb::flow::unlimited, [this](Way way) { return take_signal(way); },
         highest_priority);
+    runners_.emplace(*graph_, tbb::flow::unlimited, [this](Way way) {
+      if (way != Way::below_a_job) --unstarted_;
+      start_runner(way);
+    });
+    tbb::flow::make_edge(*signals_, *runners_);
+    watchdog_.start([this] { return look(); });
     ExitGuard::watch_for_a_queue();
     const unsigned threads = std::min<std::size_t>(
         arena_.max_concurrency(),
@@ -54,6 +66,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
   /// caller would pass on its isolation to the tasks, and its blocked signals to new workers.
   void push(Batch batch) noexcept override {
     jobs_.push(std::move(batch));
+    spares_.are_needed() ? watchdog_.look_now() : watchdog_.notice();
     if ((is_enqueued_ && is_runner_due_) || is_wake_due_.exchange(true)) return;
     if (!relaying_) return run();
     relay_->push(Batch(this));
@@ -67,6 +80,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
 
   void confine_workers(std::span<const unsigned> cores) override {
     std::call_once(is_confined_, [&] { confinement_.emplace(arena_, cores); });
+    watchdog_.confine(cores);  // Spare threads get their cores from it.
   }
 
   /// Whether the calling thread is inside one of these tasks.
@@ -76,19 +90,25 @@ class ArenaTasks final : public ReadyQueue, private Job {
     // A job that was suspended may have gone on elsewhere, and its first thread may have left.
     const tbb::task_group_context* const current = tbb::task::current_context();
     return current == &context_ ||
-           (current != nullptr &&
-            std::ranges::count(running_, std::this_thread::get_id(), &Runner::thread) > 0);
+           (current != nullptr && std::ranges::any_of(running_, [](const auto& entry) {
+              return entry.second.thread == std::this_thread::get_id();
+            }));
   }
 
   /// Runs what is queued, and then stops using the arena.
   void finish() {
     worker_count_ = 0;
     relaying_ = false;
-    graph_->wait_for_all();  // Callbacks that started earlier may still be using the relay.
+    do {
+      graph_->wait_for_all();  // Callbacks that started earlier may still be using the relay.
+      spares_.wait_for_all();
+    } while (jobs_.size() > 0);
     end_relay();
+    spares_.wait_for_all();
     graph_->wait_for_all();
     stop_waking();
     graph_->wait_for_all();
+    signals_.reset();
     runners_.reset();
     graph_.reset();
   }
@@ -119,15 +139,25 @@ class ArenaTasks final : public ReadyQueue, private Job {
 
  private:
   using StackExtent = landfall::detail::StackExtent;
+  using Watchdog = landfall::detail::Watchdog;
 
   static constexpr tbb::flow::node_priority_t highest_priority = -1U;
   /// For how long a thread runs jobs ahead of its other tasks, and for how long it then gives way.
   static constexpr std::chrono::milliseconds turn{10};
   static constexpr std::chrono::milliseconds pause{1};
 
+  /// How a runner came to its thread.
+  enum class Way : std::uint8_t {
+    ahead_of_tasks,
+    when_idle,
+    below_a_job,  ///< In a stall. The thread comes to it once the job's own tasks have started.
+  };
+
   struct Runner {
     std::thread::id thread = std::this_thread::get_id();
+    pid_t kernel_id = this_kernel_id_;
     std::atomic<std::uint64_t> job_number{0};
+    std::uint64_t idle_job = 0;  ///< The last that was seen to wait with no task of its own left.
   };
 
   /// Wakes the arena again after a pause, for jobs that a thread has left waiting.
@@ -165,13 +195,17 @@ class ArenaTasks final : public ReadyQueue, private Job {
     graph_->reserve_wait();
     arena_.enqueue([this] {
       is_enqueued_ = false;
-      if (jobs_.size() > 0) runners_->try_put(true);
+      if (is_stalled(Clock::now())) {
+        const std::lock_guard lock(mutex_);
+        stacks_.begin_at(__builtin_frame_address(0));  // No task lies below an enqueued one.
+      }
+      if (jobs_.size() > 0) signals_->try_put(Way::when_idle);
       graph_->release_wait();
     });
   }
 
   void ask_for_a_runner() {
-    if (!is_runner_due_ && !is_runner_due_.exchange(true)) runners_->try_put(false);
+    if (!is_runner_due_ && !is_runner_due_.exchange(true)) signals_->try_put(Way::ahead_of_tasks);
   }
 
   void ask_other_threads() {
@@ -179,27 +213,114 @@ class ArenaTasks final : public ReadyQueue, private Job {
     if (!is_enqueued_) wake_unless_stopped();
   }
 
-  void start_runner(bool is_idle) {
-    if (!is_idle) is_runner_due_ = false;
-    if (jobs_.size() == 0) return;
-    const Clock::time_point now = Clock::now();
-    if (((!is_idle && now < pause_ends_) || is_stack_half_used()) && remind()) return;
-    ExitGuard::watch_for_a_callback();
+  /// On the watchdog.
+  bool look() {
+    const auto waited = watchdog_.waited();
+    if (waited >= Watchdog::tick) {
+      is_passed_over_ = unstarted_ > 0;
+      wake_unless_stopped();
+    }
+    return spares_.look(waited);
+  }
 
+  /// It leaves the jobs to the runner, since a thread takes no signal while it is inside one. But a
+  /// stream of the program's own tasks with priorities can keep that runner from starting.
+  Way take_signal(Way way) {
+    if (way == Way::ahead_of_tasks) is_runner_due_ = false;
+    spares_.note_reached();
+    if (is_passed_over_ && unstarted_ == 0) is_passed_over_ = false;
+    if (is_passed_over_) start_runner(way);
+    ++unstarted_;
+    return way;
+  }
+
+  [[nodiscard]] bool is_stalled(Clock::time_point now) const {
+    return now < stall_ends_.load() || jobs_.popped() < last_stalled_job_;
+  }
+
+  void start_runner(Way way) {
+    if (jobs_.size() == 0 && way != Way::below_a_job) return;
+    const void* const frame = __builtin_frame_address(0);
+    const Clock::time_point now = Clock::now();
+    const Place place = find_place(frame, way, now);
+    if (jobs_.size() == 0 || (way != Way::when_idle && now < pause_ends_ && remind())) return;
+    if (place.patience) {
+      // Without a relay, a job that lies below takes the others when it ends.
+      if (watchdog_.waited() < *place.patience && (remind() || !place.is_half_used)) return;
+      stall_ends_ = now + Watchdog::patience;
+      last_stalled_job_ = jobs_.pushed();
+    }
+    if (!is_stalled(now))
+      return as_a_runner(frame, [&](Runner& runner) { run_jobs(runner, now + turn); });
+
+    // One job at a time, or a backlog could spawn more waiting tasks than any stack holds.
+    runners_->try_put(Way::below_a_job);
+    if (place.is_half_used) {
+      tbb::task::suspend(tbb::task::resume);  // The thread goes on with a new stack.
+    } else {
+      run_one();
+    }
+  }
+
+  struct Place {
+    bool is_half_used;
+    /// For how long jobs must have waited before one starts here, if a rule is against that.
+    std::optional<std::chrono::milliseconds> patience{};
+  };
+
+  Place find_place(const void* frame, Way way, Clock::time_point now) {
+    const std::lock_guard lock(mutex_);
+    const StackExtent stack = stacks_.around(frame);
+    const auto above = running_.upper_bound(frame);
+    Runner* const outer =
+        above != running_.end() && stack.holds(above->first) ? &above->second : nullptr;
+    if (outer != nullptr && way == Way::below_a_job) outer->idle_job = outer->job_number;
+
+    const bool is_half_used = stack.is_half_used_at(frame);
+    if (outer == nullptr && !is_half_used) return {is_half_used};
+    if (!is_stalled(now) || (outer != nullptr && outer->idle_job != outer->job_number))
+      return {is_half_used, Watchdog::patience};
+    // A tick lets jobs gather, so that each does not get a stack of its own.
+    return {is_half_used, is_half_used ? Watchdog::tick : std::chrono::milliseconds()};
+  }
+
+  void as_a_runner(const void* frame, const auto& work) {
+    ExitGuard::watch_for_a_callback();
     std::unique_lock lock(mutex_);
-    const auto runner = running_.emplace(running_.end());
+    const auto runner = running_.try_emplace(frame).first;
     lock.unlock();
-    run_jobs(*runner, now + turn);
+    work(runner->second);
     lock.lock();
     running_.erase(runner);
+  }
+
+  /// False if there is no job.
+  bool run_one() {
+    Job* job = nullptr;
+    as_a_runner(__builtin_frame_address(0), [&](Runner& runner) {
+      job = jobs_.pop(&runner.job_number);
+      if (job != nullptr) run_job(*job);
+    });
+    return job != nullptr;
+  }
+
+  void run_job(Job& job) {
+    job.run();
+    if (context_.is_group_execution_cancelled()) refuse_the_cancel();
+  }
+
+  std::set<pid_t> threads_in_jobs() {
+    const std::lock_guard lock(mutex_);
+    std::set<pid_t> threads;
+    for (const auto& [frame, runner] : running_) threads.insert(runner.kernel_id);
+    return threads;
   }
 
   void run_jobs(Runner& runner, Clock::time_point turn_ends) {
     const int slot = tbb::this_task_arena::current_thread_index();
     while (Job* const job = jobs_.pop(&runner.job_number)) {
       if (jobs_.size() > 0) ask_other_threads();  // This job may take long.
-      job->run();
-      if (context_.is_group_execution_cancelled()) refuse_the_cancel();
+      run_job(*job);
       if (jobs_.size() == 0) return;
       // After a suspend the job may have gone on in another thread, which needs its own runner.
       if (slot != tbb::this_task_arena::current_thread_index()) return ask_other_threads();
@@ -220,24 +341,10 @@ class ArenaTasks final : public ReadyQueue, private Job {
     std::abort();
   }
 
-  /// A job may interrupt a task and spawn another on top of it, which the next job interrupts. So
-  /// jobs stop where oneTBB's own stealing does. A stack counts from the highest frame that was
-  /// seen on it, since a thread's own begins with its thread-local data. Any other is one that
-  /// oneTBB made when a task was suspended, and up to half of that may be in use already.
-  [[nodiscard]] bool is_stack_half_used() const {
-    const void* const frame = __builtin_frame_address(0);
-    static thread_local StackExtent extent;
-    if (!extent.holds(frame)) {
-      const StackExtent& own = StackExtent::of_this_thread();
-      const std::size_t room = own.holds(frame) ? own.height_of(frame) : worker_stack_bytes_ / 2;
-      extent = {reinterpret_cast<std::uintptr_t>(frame) - room, room + 1};
-    }
-    return extent.is_half_used_at(frame);
-  }
-
   /// Waits for the jobs up to number `last`, but for those whose threads are inside exit().
   void await_jobs(std::uint64_t last, Clock::time_point deadline) {
-    const auto is_awaited = [last](const Runner& runner) {
+    const auto is_awaited = [last](const auto& entry) {
+      const Runner& runner = entry.second;
       return runner.job_number <= last && runner.thread != std::this_thread::get_id() &&
              runner.thread != ExitGuard::caller();
     };
@@ -258,6 +365,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     std::unique_lock lock(mutex_);
     can_remind_ = false;
     lock.unlock();
+    watchdog_.stop();
     relay_threads_.reset();
   }
 
@@ -269,23 +377,25 @@ class ArenaTasks final : public ReadyQueue, private Job {
   }
 
   static inline thread_local Clock::time_point pause_ends_{};
+  static inline thread_local const pid_t this_kernel_id_ = gettid();
 
   tbb::task_arena& arena_;
-  // Read once: during exit(), callbacks may outlive the object that oneTBB keeps it in.
-  const std::size_t worker_stack_bytes_ =
-      tbb::global_control::active_value(tbb::global_control::thread_stack_size);
   // Isolated, because cancelling the user's tasks must not drop a completion.
   tbb::task_group_context context_{
       tbb::task_group_context::isolated,
       tbb::task_group_context::default_traits | tbb::task_group_context::concurrent_wait};
   std::optional<tbb::flow::graph> graph_;
-  std::optional<tbb::flow::function_node<bool>> runners_;
+  std::optional<tbb::flow::function_node<Way, Way>> signals_;
+  std::optional<tbb::flow::function_node<Way>> runners_;
   landfall::detail::WaitingJobs jobs_;
   std::once_flag is_confined_;
   std::optional<ConfineThreads> confinement_;
 
-  std::mutex mutex_;  // For this group. No pusher takes it.
-  std::list<Runner> running_;
+  std::mutex mutex_;                       // For this group. No pusher takes it.
+  std::map<const void*, Runner> running_;  ///< By their frames.
+  // Up to half of a stack that oneTBB has made for a suspend may be in use already.
+  landfall::detail::KnownStacks stacks_{
+      tbb::global_control::active_value(tbb::global_control::thread_stack_size) / 2};
   bool can_remind_ = true;
 
   Reminder reminder_{*this};
@@ -293,6 +403,10 @@ class ArenaTasks final : public ReadyQueue, private Job {
   std::atomic<bool> is_enqueued_{false};
   landfall::detail::BusyTime enqueued_for_;
   std::atomic<bool> is_runner_due_{false};
+  std::atomic<unsigned> unstarted_{0};  ///< Runners whose signals have been taken.
+  std::atomic<bool> is_passed_over_{false};
+  std::atomic<Clock::time_point> stall_ends_{};
+  std::atomic<std::uint64_t> last_stalled_job_{0};
   std::atomic<bool> relaying_{true};
   std::atomic<bool> stopped_{false};
   std::atomic<unsigned> worker_count_{0};
@@ -300,6 +414,8 @@ class ArenaTasks final : public ReadyQueue, private Job {
   // Two, so that a reminder's pause delays no wake-up.
   std::optional<ThreadPool> relay_threads_{std::in_place, 2, WorkerClass::normal};
   std::shared_ptr<ReadyQueue> relay_ = relay_threads_->shared_state();
+  Spares spares_{context_, [this] { return run_one(); }, [this] { return threads_in_jobs(); }};
+  Watchdog watchdog_{jobs_};
   std::shared_ptr<ArenaTasks> self_;
   const ArenaTasks* abandoned_before_ = nullptr;
 };

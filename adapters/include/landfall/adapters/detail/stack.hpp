@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 
 namespace landfall::detail {
 
@@ -33,6 +34,37 @@ struct StackExtent {
 
   std::uintptr_t lowest = 0;
   std::size_t bytes = 0;
+};
+
+/// The stacks that a runtime's threads have been seen on, among which they may switch.
+class KnownStacks {
+ public:
+  /// A stack that is no thread's own is taken to have `other_bytes` left when it is first seen.
+  explicit KnownStacks(std::size_t other_bytes) : other_bytes_(other_bytes) {}
+
+  /// A stack counts from the highest frame that was seen on it, since a thread's own begins with
+  /// its thread-local data.
+  StackExtent around(const void* frame) {
+    const auto known = by_top_.lower_bound(reinterpret_cast<std::uintptr_t>(frame));
+    const StackExtent& own = StackExtent::of_this_thread();
+    const bool is_known = known != by_top_.end() && known->second.holds(frame) &&
+                          (!own.holds(frame) || known->second.lowest == own.lowest);
+    return is_known ? known->second : begin_at(frame);
+  }
+
+  /// It replaces what was known of that memory, which may have been another stack's.
+  StackExtent begin_at(const void* frame) {
+    const auto top = reinterpret_cast<std::uintptr_t>(frame);
+    const StackExtent& own = StackExtent::of_this_thread();
+    const std::size_t room = own.holds(frame) ? own.height_of(frame) : other_bytes_;
+    auto old = by_top_.lower_bound(top - room);
+    while (old != by_top_.end() && old->second.lowest <= top) old = by_top_.erase(old);
+    return by_top_[top] = {top - room, room + 1};
+  }
+
+ private:
+  std::size_t other_bytes_;
+  std::map<std::uintptr_t, StackExtent> by_top_;
 };
 
 }  // namespace landfall::detail
