@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # shellcheck disable=SC2046  # Lists of words are split on purpose.
 # A shared library may register its MPI datatype in a constructor. CONTROL=1 registers it from main.
-# Known issue: right on StarPU-MPI; on Landfall it exits .*: mpirun noticed that
 source "$(dirname "$0")/lib.sh"
 mpicc -shared -fPIC "$here/pair_type.c" -o libpair.so $(pkg-config --cflags --libs starpumpi-1.3) || broken "cannot build pair_type"
 build_mpi pair_program -L. -Wl,-rpath,"$work" -lpair

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A message must not cross between two communicators with the same members. CONTROL=1 gives them different orders.
-# Known issue: right on StarPU-MPI; on Landfall .*exit .*WRONG: rank .*has .*as the
 source "$(dirname "$0")/lib.sh"
 build_mpi cases
 compare 2 'communicator' freed_twin

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A transfer on an inter-communicator must reach the remote group, or be refused. CONTROL=1 uses the world.
-# Known issue: right on StarPU-MPI; on Landfall .*exit .*WRONG: rank .*has .*as the
 source "$(dirname "$0")/lib.sh"
 build_mpi cases
 compare 4 'inter-?comm' intercomm

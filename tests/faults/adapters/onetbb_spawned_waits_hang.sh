@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Callbacks must go on while 20,000 tasks that callbacks have spawned wait for later ones. CONTROL=1 has 100 such tasks.
-# Known issue: no callback has run for .*s.*of .*tasks began, .*ended, and
 source "$(dirname "$0")/lib.sh"
 [ "$CONTROL" = 1 ] && count=100 || count=20000
 arena_waits spawned "$count" stack

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A task that waits for a callback must get it while other threads are free, after `finish` too. CONTROL=1 calls `finish` last.
-# Known issue: the send has arrived, but block_on and run have not returned after .*s
 source "$(dirname "$0")/lib.sh"
 build openmp_wait -fopenmp
 OMP_WAIT_POLICY=passive job 60 -n 2 -- ./openmp_wait "$CONTROL"

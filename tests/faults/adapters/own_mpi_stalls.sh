@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # The program's own MPI_Isend must go on while it waits in StarPU-MPI. CONTROL=1 waits for the MPI_Isend first.
-# Known issue: right on StarPU-MPI; on Landfall it hangs .*ended after .*s
 source "$(dirname "$0")/lib.sh"
 build_mpi cases
 compare 2 '' own_mpi

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A StarPU-MPI program must run as a job of one when it is started directly. CONTROL=1 starts it with mpirun -n 1.
-# Known issue: right on StarPU-MPI; on Landfall it exits .*: landfall-starpu-mpi:
 source "$(dirname "$0")/lib.sh"
 build_mpi cases
 [ "$CONTROL" = 1 ] || mpi_job() {
