@@ -8,8 +8,8 @@ endif()
 
 set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 add_library(landfall-starpu-mpi SHARED
-  barriers.cpp calls.cpp communicators.cpp datatypes.cpp joining.cpp mpi_progress.cpp names.cpp
-  receiver.cpp runtime.cpp sender.cpp statistics.cpp transfers.cpp)
+  barriers.cpp calls.cpp communicators.cpp datatypes.cpp deadlocks.cpp joining.cpp
+  mpi_progress.cpp names.cpp receiver.cpp runtime.cpp sender.cpp statistics.cpp transfers.cpp)
 target_include_directories(landfall-starpu-mpi PRIVATE ../include ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(landfall-starpu-mpi PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
 target_link_libraries(landfall-starpu-mpi PRIVATE

@@ -9,6 +9,7 @@ namespace landfall::starpu_mpi {
 /// All offers share a channel, since a rank must take early messages of communicators that it has
 /// yet to use.
 inline constexpr ChannelId offers_channel = 0;
+inline constexpr ChannelId deadlocks_channel = 1;
 
 /// For a communicator's parked messages. Landfall's own channels are far higher.
 inline ChannelId parking_channel(std::uint64_t hash) {

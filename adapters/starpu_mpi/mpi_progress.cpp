@@ -38,12 +38,10 @@ ProgramWaits::~ProgramWaits() {
   --waits;
 }
 
-MpiProgress::MpiProgress(Transfers& transfers, std::function<bool()> is_needed)
-    : transfers_(transfers),
-      is_needed_(std::move(is_needed)),
-      thread_([this, stopped = stop_.get_future()] { watch(stopped); }) {}
+bool ProgramWaits::anywhere() { return waits > 0; }
 
-MpiProgress::~MpiProgress() { stop_.set_value(); }
+MpiProgress::MpiProgress(Transfers& transfers, std::function<bool()> is_needed)
+    : transfers_(transfers), is_needed_(std::move(is_needed)) {}
 
 void MpiProgress::lend_a_moment() {
   if (!wants_a_moment_.exchange(false)) return;
@@ -51,19 +49,12 @@ void MpiProgress::lend_a_moment() {
   enter().wait_for(10ms);  // The caller may be a callback, which the entry has to wait for.
 }
 
-void MpiProgress::watch(const std::future<void>& stopped) {
-  std::future<void> entry;
-  bool was_needed = false;
-  while (stopped.wait_for(was_needed && entry.valid() ? 10ms : 100ms) !=
-         std::future_status::ready) {
-    const bool is_needed = is_needed_();
-    if (!std::exchange(was_needed, is_needed) || !is_needed) {
-      entry = {};
-    } else if (!entry.valid() || entry.wait_for(0s) == std::future_status::ready) {
-      wants_a_moment_ = !may_share_;
-      entry = enter();
-    }
-  }
+std::chrono::milliseconds MpiProgress::look() {
+  const bool is_needed = is_needed_();
+  if (!std::exchange(was_needed_, is_needed) || !is_needed) return 100ms;
+  wants_a_moment_ = !may_share_;
+  if (!entry_.valid() || entry_.wait_for(0s) == std::future_status::ready) entry_ = enter();
+  return 10ms;
 }
 
 std::future<void> MpiProgress::enter() {

@@ -3,8 +3,8 @@
 #include <atomic>
 #include <functional>
 #include <future>
-#include <thread>
 
+#include "ticker.hpp"
 #include "transfers.hpp"
 
 // MPI moves the program's own requests only while some thread is inside it. StarPU-MPI's thread is,
@@ -21,6 +21,8 @@ class ProgramWaits {
   ProgramWaits& operator=(const ProgramWaits&) = delete;
   ~ProgramWaits();
 
+  static bool anywhere();
+
  private:
   bool is_counted_;
 };
@@ -30,21 +32,21 @@ class ProgramWaits {
 class MpiProgress {
  public:
   MpiProgress(Transfers& transfers, std::function<bool()> is_needed);
-  ~MpiProgress();
 
   /// For a program that waits by testing, and so is seldom found inside a call.
   void lend_a_moment();
 
  private:
-  void watch(const std::future<void>& stopped);
+  std::chrono::milliseconds look();
   std::future<void> enter();
 
   Transfers& transfers_;
   std::function<bool()> is_needed_;
   const bool may_share_ = threads_may_share_mpi();
   std::atomic<bool> wants_a_moment_{false};
-  std::promise<void> stop_;
-  std::jthread thread_;
+  bool was_needed_ = false;
+  std::future<void> entry_;
+  Ticker ticker_{[this] { return look(); }};
 };
 
 }  // namespace landfall::starpu_mpi

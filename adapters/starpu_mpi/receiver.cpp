@@ -1,5 +1,7 @@
 #include "receiver.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -82,6 +84,29 @@ void Receiver::handle_left(Rank peer) {
   check_has_not_left(peer);
 }
 
+bool Receiver::lacks_budget() {
+  const std::lock_guard lock(mutex_);
+  return !awaiting_budget_.empty();
+}
+
+void Receiver::raise_budget() {
+  const std::uint64_t most = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 4;
+  const std::lock_guard lock(mutex_);
+  if (awaiting_budget_.empty()) return;
+  const std::uint64_t needed =
+      charged_bytes_ + awaiting_budget_.begin()->second->size + overhead_bytes;
+  const std::string cause = fmt::format(
+      "rank {}'s early budget is full, and the ranks wait for each other", offers_->rank());
+  if (needed > most)
+    fail("{}. The program needs a LANDFALL_EARLY_BUDGET of over {} MiB", cause, needed >> 20);
+  budget_bytes_ = std::min(2 * needed, most);
+  fmt::print(stderr,
+             "landfall-starpu-mpi: {}. It now keeps up to {} KiB. Raise LANDFALL_EARLY_BUDGET to "
+             "avoid this pause\n",
+             cause, budget_bytes_ >> 10);
+  unpark_what_fits();
+}
+
 void Receiver::check_has_not_left(Rank peer) const {
   if (!left_.contains(peer)) return;
   const auto first = receives_.lower_bound({peer, 0, 0});
@@ -97,7 +122,7 @@ void Receiver::handle_offer(Offer offer) {
   const auto arrival = std::make_shared<Arrival>(
       Arrival{key, offer.size(), ++arrivals_, is_synchronous, take_oldest(receives_, key)});
   (arrival->receive ? matched_ : early_).emplace(key, arrival);
-  if (arrival->receive) transfers_.add_resting(-1);
+  if (arrival->receive) transfers_.add_resting(offer.source(), -1);
   if (arrival->receive || (!is_synchronous && try_to_charge(*arrival))) {
     return offer.accept_scatter(arrival->make_buffer(), on_bytes_of(arrival), {.at_once = true});
   }
@@ -120,7 +145,7 @@ void Receiver::handle_ready(Request request) {
   const ArrivalRef arrival = take_oldest(early_, key).value_or(nullptr);
   if (!arrival) {
     receives_.emplace(key, std::move(request));
-    transfers_.add_resting(1);
+    transfers_.add_resting(peer, 1);
     return check_has_not_left(peer);
   }
   arrival->receive = std::move(request);

@@ -24,6 +24,9 @@ class Receiver {
   void receive(Request request, bool keeps_task_order);
   /// Ends the process if a receive waits for that peer, now or later.
   void handle_left(Rank peer);
+  bool lacks_budget();
+  /// At least doubles it, up to a quarter of the host's memory. Beyond that it ends the process.
+  void raise_budget();
 
  private:
   struct Arrival;
@@ -44,7 +47,7 @@ class Receiver {
   void unpark_what_fits();
 
   Transfers& transfers_;
-  const std::uint64_t budget_bytes_;
+  std::uint64_t budget_bytes_;
   std::optional<Channel> offers_;
 
   std::mutex mutex_;

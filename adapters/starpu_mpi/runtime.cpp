@@ -8,8 +8,8 @@ namespace landfall::starpu_mpi {
 
 Runtime::Runtime(MPI_Comm job)
     : options_(options_for(job, [this] { exchange_started_.set_value(); })), communicators_(job) {
-  mpi_progress_.emplace(*transfers_,
-                        [this] { return transfers_->are_pending() || barriers_.are_pending(); });
+  mpi_progress_.emplace(
+      *transfers_, [this] { return transfers_->counts().pending > 0 || barriers_.are_pending(); });
   const bool may_join_later = threads_may_share_mpi();
   const std::future<void> started = exchange_started_.get_future();
   std::packaged_task<Node()> joining([this] { return join(); });
@@ -31,6 +31,11 @@ Node Runtime::join() try {
   Node node = Node::join(options_, *queue_);
   receiver_.serve(node.channel(offers_channel));
   sender_.start(node.channel(offers_channel));
+  deadlocks_.serve(node.channel(deadlocks_channel));
+  deadlock_watch_.emplace([this] {
+    deadlocks_.look();
+    return std::chrono::milliseconds(500);
+  });
   node.on_peer_event([this](const PeerEvent& event) { handle(event); });
   // Landfall knows nothing of a receive that waits for an offer, and would not look for a loss.
   node.watch(Sources::any());
@@ -57,6 +62,7 @@ Runtime::~Runtime() {
   // Jobs that are still queued or running use the other members, so their threads end first.
   mpi_progress_.reset();
   node_.get().close();
+  deadlock_watch_.reset();
   queue_.reset();
   transfers_.reset();
 }

@@ -6,6 +6,7 @@
 
 #include "barriers.hpp"
 #include "communicators.hpp"
+#include "deadlocks.hpp"
 #include "landfall/adapters/starpu.hpp"
 #include "mpi_progress.hpp"
 #include "receiver.hpp"
@@ -45,6 +46,8 @@ class Runtime {
   std::shared_future<Node> node_;
   Barriers barriers_{*transfers_, node_};
   std::optional<MpiProgress> mpi_progress_;
+  Deadlocks deadlocks_{*transfers_, receiver_, barriers_};
+  std::optional<Ticker> deadlock_watch_;
 };
 
 }  // namespace landfall::starpu_mpi

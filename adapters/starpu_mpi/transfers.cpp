@@ -20,14 +20,34 @@ void Transfers::finish(starpu_data_handle_t handle, Function<void()> then) {
   add_pending(-1);
 }
 
-bool Transfers::are_pending() {
+Transfers::Counts Transfers::counts() {
   const std::lock_guard lock(mutex_);
-  return counts_.pending > 0;
+  return counts_;
 }
 
-void Transfers::add(std::int64_t& count, int number) {
+std::vector<Rank> Transfers::awaited_peers() {
   const std::lock_guard lock(mutex_);
-  count += number;
+  std::vector<Rank> peers;
+  for (const auto& [peer, resting] : resting_by_peer_) {
+    if (resting > 0) peers.push_back(peer);
+  }
+  return peers;
+}
+
+void Transfers::add_pending(int number) {
+  const std::lock_guard lock(mutex_);
+  counts_.pending += number;
+  note_a_change();
+}
+
+void Transfers::add_resting(Rank peer, int number) {
+  const std::lock_guard lock(mutex_);
+  counts_.resting += number;
+  resting_by_peer_[peer] += number;
+  note_a_change();
+}
+
+void Transfers::note_a_change() {
   ++counts_.changes;
   if (counts_.pending == counts_.resting) all_rest_.notify_all();
 }

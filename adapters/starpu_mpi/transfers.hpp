@@ -1,7 +1,9 @@
 #pragma once
 
 #include <condition_variable>
+#include <map>
 #include <mutex>
+#include <vector>
 
 #include "channels.hpp"
 #include "datatypes.hpp"
@@ -55,9 +57,11 @@ class Transfers {
   /// Call it from `run_aside`.
   void finish(starpu_data_handle_t handle, Function<void()> then);
   /// For work without a handle that barriers must wait for.
-  void add_pending(int number) { add(counts_.pending, number); }
-  void add_resting(int number) { add(counts_.resting, number); }
-  bool are_pending();
+  void add_pending(int number);
+  void add_resting(Rank peer, int number);
+  Counts counts();
+  /// Those of the transfers that rest.
+  std::vector<Rank> awaited_peers();
 
   /// Returns once no transfer or task is left. Each may start the other.
   void wait_for_all() { wait(false); }
@@ -69,12 +73,13 @@ class Transfers {
   void run_aside(Function<void()> work) { aside_.submit(std::move(work)); }
 
  private:
-  void add(std::int64_t& count, int number);
+  void note_a_change();
   Counts wait(bool may_rest);
 
   std::mutex mutex_;
   std::condition_variable all_rest_;
   Counts counts_;
+  std::map<Rank, std::int64_t> resting_by_peer_;
   ThreadPool aside_{1};
 };
 

@@ -527,6 +527,17 @@ TEST_F(OpenMp, DestructorRunsWhatCallbacksQueueMeanwhile) {
   EXPECT_EQ(left, 0);
 }
 
+TEST_F(OpenMp, TheOnlyThreadMayDestroyTheQueueAfterTheFinish) {
+  auto own = std::make_unique<openmp::TeamQueue>();
+  const auto start = [&](const Finish& finish) {
+    finish({});
+    submit(*own, [&] { ++intact; });
+    own.reset();
+  };
+  EXPECT_TRUE(own->run(start, 1).ok());
+  EXPECT_EQ(intact, 1);
+}
+
 TEST_F(OpenMp, HasABacklogWhileCallbacksFindNoThread) {
   openmp::TeamQueue own;
   for (const int threads : {1, 2}) {

@@ -98,6 +98,31 @@ void parked_behind_a_tile() {
   expect(block.holds_only(0) && tile.holds_only(0), "all have arrived");
 }
 
+/// Each send must finish before the one that the receiver wants first.
+void more_than_the_budget() {
+  constexpr int count = 12;
+  for (int step = 0; step < count; ++step) {
+    const int tag = rank == 0 ? step : count - 1 - step;
+    const Vector block(mebibyte, rank == 0 ? tag : -1);
+    rank == 0 ? send(block, tag) : receive(block, tag);
+    expect(block.holds_only(tag), "every block arrives");
+  }
+}
+
+/// The receiver waits for a sender that is merely slow, so it must keep to its budget.
+void budget_holds_while_a_rank_works() {
+  const Vector block(mebibyte, rank);
+  if (rank == 1) receive(Vector(1, 0), 2);
+  for (int step = 0; step < 12; ++step) {
+    (rank == 0 ? starpu_mpi_isend_detached : starpu_mpi_irecv_detached)(
+        block.handle, peer, 1, MPI_COMM_WORLD, [](void*) { ++completed; }, nullptr);
+  }
+  if (rank == 1) return;
+  sleep(2);
+  expect(completed <= 4, "only the sends that fit have finished");
+  send(Vector(1, 0), 2);
+}
+
 /// A sparse matrix of 4 MiB is sent 100 times before its first receive.
 void packed_sends() {
   constexpr int count = 100;
@@ -152,6 +177,8 @@ Cases transfer_cases() {
           {"barrier_before_send", barrier_before_send},
           {"barrier_ends_a_chain", barrier_ends_a_chain},
           {"parked_behind_a_tile", parked_behind_a_tile},
+          {"more_than_the_budget", more_than_the_budget},
+          {"budget_holds_while_a_rank_works", budget_holds_while_a_rank_works},
           {"packed_sends", packed_sends},
           {"slow_release", slow_release},
           {"no_peer", no_peer}};

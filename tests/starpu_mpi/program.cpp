@@ -109,7 +109,7 @@ void order_over_budget() {
     expect(all[number].holds_only(number), "messages keep their order");
 }
 
-/// Both send more than a small budget holds before they receive, which can never end.
+/// Both send more than a small budget holds before they receive, which must be reported.
 void stall() {
   alarm(8);
   const Vector data(1 << 20, rank);

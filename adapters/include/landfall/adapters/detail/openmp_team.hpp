@@ -95,6 +95,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     }
     workers_ = 1;
     is_open_ = false;
+    while (has_lost_its_queue_ && run_one_outside()) continue;
     if (had_the_turn) take_the_turn();
     call_own_threads();
   }
@@ -107,6 +108,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
 
   /// A callback or exit() cannot wait for them, since they may be waiting for the caller.
   void end_spares() {
+    has_lost_its_queue_ = true;
     if (!landfall::detail::WaitObserver::is_on_this_thread() && !exits_under_a_node())
       spares_.wait_for_all();
     watchdog_.stop();
@@ -123,9 +125,8 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
       bool has_the_turn = false;
     };
 
-    Role(Team& team, Kind kind) : team_(team), kind_(kind) {
-      if (kind_.has_the_turn) team_.take_the_turn();
-    }
+    /// If the thread has the turn, this gives it up in the end.
+    Role(Team& team, Kind kind) : team_(team), kind_(kind) {}
     ~Role() {
       if (kind_.has_the_turn) team_.give_up_the_turn();
     }
@@ -198,6 +199,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   }
 
   bool run_one_alone() {
+    take_the_turn();
     const Role alone(*this, {.is_member = true, .has_the_turn = true});
     Job* const job = jobs_.pop();
     if (job == nullptr) return false;
@@ -232,7 +234,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   }
 
   void wake_the_stand_in() {
-    if (is_stand_in_due_.exchange(true)) return;
+    if (has_lost_its_queue_ || is_stand_in_due_.exchange(true)) return;
     self_ = shared_from_this();
     stand_in_->push(Batch(this));
   }
@@ -241,7 +243,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   void look() {
     if (is_dispatching_ && watchdog_.waited() >= Watchdog::patience) is_overdue_ = true;
     if (!needs_own_threads()) return;
-    if (!is_stand_in_busy_) return wake_the_stand_in();
+    if (!is_stand_in_busy_ && !has_lost_its_queue_) return wake_the_stand_in();
     if (turn_holder_ != std::thread::id() || is_spare_due_.exchange(true)) return;
     const auto serve = [self = shared_from_this()] {
       while (self->run_one_outside()) continue;
@@ -261,8 +263,12 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
 
   /// On one of the queue's own threads. False if it has nothing more to do.
   bool run_one_outside() {
-    const Role outside(*this, {.has_the_turn = true});
+    // It does not wait for the turn, whose holder may be ending this very thread.
+    const bool has_the_turn = turn_.try_lock();
+    if (has_the_turn) turn_holder_ = std::this_thread::get_id();
     is_spare_due_ = false;
+    if (!has_the_turn) return false;
+    const Role outside(*this, {.has_the_turn = true});
     // Counted before the job is taken, since a later job may close the team at any moment.
     const bool is_owed = is_open_ && !must_close_;
     if (is_owed) ++owed_;
@@ -285,7 +291,8 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   std::shared_ptr<ReadyQueue> stand_in_;
   std::atomic<bool> is_stand_in_due_{false};
   std::atomic<bool> is_stand_in_busy_{false};
-  std::shared_ptr<Team> self_;  // While the stand-in is due.
+  std::shared_ptr<Team> self_;                   // While the stand-in is due.
+  std::atomic<bool> has_lost_its_queue_{false};  ///< And with it, the stand-in.
   std::mutex turn_;
   std::atomic<std::thread::id> turn_holder_{};
   std::atomic<unsigned> owed_{0};  ///< Jobs on the queue's own threads that the region waits for.
