@@ -24,6 +24,7 @@ struct Pending {
   std::future<void> done;
   int peer;
   starpu_mpi_tag_t tag;
+  std::uint64_t received_bytes = 0;
 };
 
 // Not destroyed at exit, when StarPU's workers may still be running.
@@ -86,9 +87,10 @@ int send(starpu_data_handle_t handle, int peer, starpu_mpi_tag_t tag, int priori
 }
 
 int receive(starpu_data_handle_t handle, int peer, starpu_mpi_tag_t tag, MPI_Comm comm,
-            bool keeps_task_order, Function<void()> then) {
+            bool keeps_task_order, Function<void()> then, std::uint64_t* received_bytes = nullptr) {
   if (peer == MPI_PROC_NULL) return receive_nothing(std::move(then));
   Request request = request_for(handle, peer, tag, comm, std::move(then));
+  request.received_bytes = received_bytes;
   runtime->receiver().receive(std::move(request), keeps_task_order);
   return 0;
 }
@@ -229,7 +231,9 @@ int starpu_mpi_issend_detached_prio(starpu_data_handle_t data_handle, int dest,
 
 int starpu_mpi_irecv(starpu_data_handle_t data_handle, starpu_mpi_req* req, int source,
                      starpu_mpi_tag_t data_tag, MPI_Comm comm) {
-  return receive(data_handle, source, data_tag, comm, true, completing(req, source, data_tag));
+  auto then = completing(req, source, data_tag);
+  return receive(data_handle, source, data_tag, comm, true, std::move(then),
+                 &static_cast<Pending*>(*req)->received_bytes);
 }
 
 int starpu_mpi_irecv_detached(starpu_data_handle_t data_handle, int source,
@@ -248,12 +252,15 @@ int starpu_mpi_irecv_detached_sequential_consistency(starpu_data_handle_t data_h
 
 int starpu_mpi_wait(starpu_mpi_req* req, MPI_Status* status) {
   const std::unique_ptr<Pending> pending(static_cast<Pending*>(std::exchange(*req, nullptr)));
-  const ProgramWaits waits;
-  pending->done.wait();
+  {
+    const ProgramWaits waits;
+    pending->done.wait();
+  }
   if (status != MPI_STATUS_IGNORE) {
     *status = {};
     status->MPI_SOURCE = pending->peer;
     status->MPI_TAG = static_cast<int>(pending->tag);
+    MPI_Status_set_elements_x(status, MPI_BYTE, static_cast<MPI_Count>(pending->received_bytes));
   }
   return 0;
 }

@@ -179,6 +179,7 @@ void Receiver::deliver(Arrival& arrival) {
     charged_bytes_ -= arrival.charge;
     unpark_what_fits();
   }
+  if (arrival.receive->received_bytes != nullptr) *arrival.receive->received_bytes = arrival.size;
   transfers_.finish(arrival.receive->handle, std::move(arrival.receive->then));
 }
 

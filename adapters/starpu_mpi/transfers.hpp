@@ -31,6 +31,8 @@ struct Request {
   Rank peer;
   Tag tag;
   Function<void()> then;  ///< Runs once the handle has been released. It may be empty.
+  std::uint64_t* received_bytes =
+      nullptr;  ///< If set, it gets the size of the message before that.
 };
 
 /// The label of a parked transfer, which Landfall's warning about a long wait shows at both ends.

@@ -9,6 +9,8 @@
 #include <type_traits>
 #include <utility>
 
+#include "landfall/wait_observer.hpp"
+
 namespace landfall {
 
 template <typename Signature>
@@ -27,6 +29,20 @@ inline constexpr bool is_nullable<Function<Signature>> = true;
 template <typename Signature>
 inline constexpr bool is_nullable<std::move_only_function<Signature>> = true;
 #endif
+
+/// GCC's OpenMP tasks reach a lambda's captures through the lambda. So on a `TeamQueue`, which
+/// destroys a callback once it has returned, the call lasts until its tasks have ended.
+template <typename F, typename... Args>
+void call_with_its_tasks(F& callable, Args&&... args) {
+#if defined(_OPENMP) && !defined(__clang__)
+  if (!std::is_empty_v<F> && WaitObserver::is_on_this_thread()) {
+#pragma omp taskgroup
+    callable(std::forward<Args>(args)...);
+    return;
+  }
+#endif
+  callable(std::forward<Args>(args)...);
+}
 
 }  // namespace detail
 
@@ -79,12 +95,15 @@ class Function<void(Args...)> {
   };
 
   template <typename F>
-  static constexpr Methods methods_of{
-      [](void* self, Args&&... args) { (*static_cast<F*>(self))(std::forward<Args>(args)...); },
-      [](void* self, void* target) {
-        if (target != nullptr) ::new (target) F(std::move(*static_cast<F*>(self)));
-        static_cast<F*>(self)->~F();
-      }};
+  static constexpr Methods methods_of{[](void* self, Args&&... args) {
+                                        detail::call_with_its_tasks(*static_cast<F*>(self),
+                                                                    std::forward<Args>(args)...);
+                                      },
+                                      [](void* self, void* target) {
+                                        if (target != nullptr)
+                                          ::new (target) F(std::move(*static_cast<F*>(self)));
+                                        static_cast<F*>(self)->~F();
+                                      }};
 
   void take(Function& other) {
     methods_ = std::exchange(other.methods_, nullptr);

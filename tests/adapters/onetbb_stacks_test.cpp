@@ -10,9 +10,7 @@
 #include <latch>
 #include <vector>
 
-#include "landfall/adapters/flow_graph.hpp"
 #include "landfall/adapters/onetbb.hpp"
-#include "landfall/node.hpp"
 
 namespace landfall::onetbb {
 namespace {
@@ -80,20 +78,6 @@ void cancel_the_shared_context() {
 
 TEST(OneTbbDeathTest, CancellingTheContextOfAllCallbacksEndsTheProcess) {
   EXPECT_DEATH(cancel_the_shared_context(), "cancel a task_group of its own");
-}
-
-void send_with_no_successor() {
-  ThreadPool pool;
-  const Node node = Node::join({}, pool);
-  tbb::flow::graph graph;
-  SendNode send(graph, node);
-  send.try_put({.destination = 1});
-  graph.wait_for_all();
-}
-
-TEST(OneTbbDeathTest, AFailureThatNoNodeOfTheGraphTakesEndsTheProcess) {
-  EXPECT_EXIT(send_with_no_successor(), testing::ExitedWithCode(LANDFALL_EXIT_UNHEARD_FAILURE),
-              "no node of the flow graph took");
 }
 
 }  // namespace

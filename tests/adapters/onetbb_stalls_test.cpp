@@ -84,24 +84,6 @@ TEST(OneTbbStalls, ACallbackThatWasSuspendedHoldsUpNoneWhileItWaits) {
   EXPECT_LT(Clock::now() - start, 30s);
 }
 
-// Each thread is interrupted once, which takes 8 s.
-TEST(OneTbbStalls, AnInterruptionOnOneStackDelaysNoneOnAnother) {
-  constexpr int threads = 8;
-  const tbb::global_control workers(tbb::global_control::max_allowed_parallelism, threads + 1);
-  tbb::task_arena arena(threads, 0);
-  std::atomic<bool> stop = false;
-  ArenaQueue queue(arena);
-  const auto deadline = Clock::now() + 1min;
-  for (int job = 0; job < 2 * threads - 1; ++job) {
-    submit(queue, [&] {
-      while (!stop) tbb::parallel_for(0, 1, [](int) { std::this_thread::sleep_for(1ms); });
-    });
-  }
-  submit(queue, [&] { stop = true; });
-  while (!stop && Clock::now() < deadline) std::this_thread::sleep_for(10ms);
-  EXPECT_TRUE(stop.exchange(true));
-}
-
 // oneTBB's workers have 4 MiB, unless they get an older thread's stack.
 TEST(OneTbbStalls, CallbacksThatWaitForALaterOneMayFillMoreThanHalfOfTheStack) {
   constexpr int count = 44;
@@ -148,14 +130,20 @@ TEST(OneTbbStalls, CallbacksRunWhileEveryThreadWaitsInsideACallback) {
   }
 }
 
-TEST(OneTbbStalls, ACallbackMayRunTasksUntilAnotherTellsItToStop) {
+TEST(OneTbbStalls, NoCallbackStartsInsideOneThatRunsLoopsForLong) {
   tbb::task_arena alone(1, 0);
-  ArenaQueue queue(alone);
-  std::atomic<bool> stop = false;
-  run_and_wait(queue, [&] {
-    submit(queue, [&] { stop = true; });
-    while (!stop) tbb::parallel_for(0, 8, [](int) {});
-  });
+  for (const auto step : {0ms, 1ms}) {
+    std::atomic<bool> has_run = false;
+    ArenaQueue queue(alone);
+    run_and_wait(queue, [&] {
+      submit(queue, [&] { has_run = true; });
+      for (const auto end = Clock::now() + 1700ms; Clock::now() < end;) {
+        alone.execute(
+            [&] { tbb::parallel_for(0, 8, [&](int) { std::this_thread::sleep_for(step); }); });
+      }
+      EXPECT_FALSE(has_run);
+    });
+  }
 }
 
 TEST(OneTbbStalls, StacksHaveRoomForManyWaitingTasksThatCallbacksSpawn) {

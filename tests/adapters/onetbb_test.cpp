@@ -156,6 +156,16 @@ TEST_F(OneTbb, FlowGraphPassesOnFailures) {
   EXPECT_EQ(seen, ErrorCode::revoked);
 }
 
+TEST_F(OneTbb, ADrainReportsAFailureThatNoNodeOfTheGraphTakes) {
+  tbb::flow::graph graph;
+  onetbb::SendNode send(graph, channel);
+  onetbb::ReceiveNode receive(graph, channel);
+  peer == 1 ? send.try_put({peer, 0, outbox[0]}) : receive.try_put({peer, 0, {}});
+  graph.wait_for_all();
+  EXPECT_EQ(block_on([](Callback done) { node->drain(std::move(done)); }).error.code,
+            ErrorCode::too_large);
+}
+
 TEST_F(OneTbb, FlowGraphDoesNotWaitForACallbackThatWasRefused) {
   using Sender = tbb::flow::async_node<int, Completion>;
   const std::vector<std::byte> record(Options().copy_budget_bytes + 1);

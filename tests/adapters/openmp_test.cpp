@@ -311,6 +311,25 @@ TEST_P(OpenMpTeam, ReturnsTheFirstFailureAlthoughASuccessCameBeforeIt) {
   EXPECT_EQ(queue->run(start, GetParam()).error.code, ErrorCode::too_large);
 }
 
+TEST_P(OpenMpTeam, ACallbacksTasksMayUseWhatItCaptured) {
+  constexpr Tag count = 100;
+  static std::atomic<Tag> sum;
+  sum = 0;
+  run_and_drain([&] {
+    for (Tag tag = 0; tag < count; ++tag) {
+      channel.receive(peer, tag, inbox[tag], [tag](const Completion&) {
+#pragma omp task
+        {
+          std::this_thread::sleep_for(200us);
+          sum += tag * tag;
+        }
+      });
+      send_block(tag);
+    }
+  });
+  EXPECT_EQ(sum, (count - 1) * count * (2 * count - 1) / 6);
+}
+
 void wait_for_a_later_callback() {
   block_on([](Callback then) {
     submit(*OpenMp::queue, [then = std::move(then)]() mutable { then({}); });

@@ -126,7 +126,7 @@ void budget_holds_while_a_rank_works() {
 /// A sparse matrix of 4 MiB is sent 100 times before its first receive.
 void packed_sends() {
   constexpr int count = 100;
-  constexpr std::uint32_t entries = mebibyte / 2;
+  constexpr std::uint32_t entries = 2 * mebibyte;
   std::vector<int> values(entries, rank);
   std::vector<std::uint32_t> columns(entries);
   std::array<std::uint32_t, 2> rows{0, entries};
@@ -162,6 +162,16 @@ void slow_release() {
   expect(data.holds_only(0), "the message has arrived");
 }
 
+void status_has_a_count() {
+  const Vector data(7, rank);
+  if (rank == 0) return send(data, 1);
+  MPI_Status status{};
+  int count = 0;
+  starpu_mpi_recv(data.handle, peer, 1, MPI_COMM_WORLD, &status);
+  MPI_Get_count(&status, MPI_INT, &count);
+  expect(count == 7, "the status counts the values");
+}
+
 void no_peer() {
   const Vector data(1, 7);
   peer = MPI_PROC_NULL;
@@ -181,5 +191,6 @@ Cases transfer_cases() {
           {"budget_holds_while_a_rank_works", budget_holds_while_a_rank_works},
           {"packed_sends", packed_sends},
           {"slow_release", slow_release},
+          {"status_has_a_count", status_has_a_count},
           {"no_peer", no_peer}};
 }

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of a SendNode with no successor: drain or close must report its failed send. CONTROL=1 sends with
 # no callback instead.
-# Known issue: neither drain nor close
 source "$(dirname "$0")/../adapters/lib.sh"
 build flow_sink -ltbb
 job 20 -n 2 -- ./flow_sink

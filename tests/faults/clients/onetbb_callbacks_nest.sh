@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of oneTBB callbacks that run a loop through arena.execute: none may begin inside another. CONTROL=1
 # runs the loop directly.
-# Known issue: began inside another
 source "$(dirname "$0")/../adapters/lib.sh"
 build nested_callbacks -ltbb
 job 20 -n 2 -- ./nested_callbacks

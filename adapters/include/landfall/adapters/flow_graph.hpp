@@ -2,40 +2,28 @@
 
 #include <oneapi/tbb/flow_graph.h>
 
-#include <cstdio>
-#include <cstdlib>
 #include <memory>
 #include <utility>
 
 #include "landfall/channel.hpp"
+#include "landfall/unawaited.hpp"
 
 namespace landfall::onetbb {
-
-namespace detail {
-
-/// An `async_node` drops what no successor takes, and the program would go on as after a success.
-inline void end_unless_wanted(const Error& dropped) {
-  if (!dropped || dropped.code == ErrorCode::revoked || dropped.code == ErrorCode::cancelled)
-    return;
-  std::fprintf(stderr, "landfall: no node of the flow graph took this failure: %s\n",
-               dropped.message.c_str());
-  std::_Exit(LANDFALL_EXIT_UNHEARD_FAILURE);
-}
-
-}  // namespace detail
 
 /// A callback that puts its completion out of an `async_node`. From this call until then, the
 /// graph's `wait_for_all` waits for it. Give it to at most one operation. If it is destroyed unrun,
 /// as when `send_copy` refuses, it puts out nothing and the graph no longer waits.
 ///
-/// A failure that no successor takes ends the process, unless a revoke or a cancel caused it.
+/// A failure that no successor takes is reported as if the operation had no callback.
 template <typename Gateway>
 Callback put_into(Gateway& gateway) {
   const auto release = [](Gateway* reserved) { reserved->release_wait(); };
   gateway.reserve_wait();
   std::unique_ptr<Gateway, decltype(release)> reserved(&gateway, release);
   return [reserved = std::move(reserved)](const Completion& done) mutable {
-    if (!reserved->try_put(done)) detail::end_unless_wanted(done.error);
+    if (!reserved->try_put(done) && !done.ok()) {
+      if (auto leave_unheard = landfall::detail::keep_unheard(done.error)) leave_unheard();
+    }
     reserved.reset();
   };
 }

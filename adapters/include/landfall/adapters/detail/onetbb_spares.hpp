@@ -1,8 +1,9 @@
-// The last resort for an arena whose threads all wait where no task of ours can reach them: inside
-// a flow graph node that has a priority, or in a callback that sleeps.
+// Finds out when all threads of an arena wait. oneTBB cannot tell that from being busy, and a
+// callback must never interrupt or stand in for a thread that is merely busy. So the kernel is
+// asked.
 //
-// A spare thread is outside the arena, so it must never stand in for threads that are merely busy.
-// oneTBB cannot tell the two apart, so the kernel is asked.
+// Spare threads run the jobs if those threads wait where no task of ours reaches them: inside a
+// flow graph node that has a priority, or in a callback that sleeps.
 #pragma once
 
 #include <oneapi/tbb/flow_graph.h>
@@ -18,7 +19,6 @@
 
 #include "landfall/adapters/detail/spare_threads.hpp"
 #include "landfall/adapters/detail/thread_states.hpp"
-#include "landfall/types.hpp"
 
 namespace landfall::onetbb::detail {
 
@@ -36,20 +36,27 @@ class Spares {
   [[nodiscard]] bool are_needed() const { return is_stuck_ && !is_reached_; }
   void wait_for_all() const { threads_.wait_for_all(); }
 
+  /// Whether the last survey found that all threads wait, and that one of them can be reached.
+  [[nodiscard]] bool leave_it_to_the_arena() const { return is_left_to_the_arena_; }
+
   /// On the watchdog, while jobs wait. Returns whether to look again soon.
   bool look(std::chrono::milliseconds waited) {
-    if (is_reached_ || (!is_stuck_ && waited < between_surveys)) {
-      is_stuck_ = false;
-      is_reached_ = false;
+    if (is_reached_) is_stuck_ = false;
+    if (waited < between_surveys) {
+      is_left_to_the_arena_ = false;
       states_ = {};
-      next_survey_ = {};
-    } else if (Clock::now() >= next_survey_) {
+      next_survey_ = between_surveys;
+    } else if (waited >= next_survey_) {
       const bool is_first =
-          std::exchange(next_survey_, Clock::now() + between_surveys) == Clock::time_point();
-      if (all_wait() && !is_first && waited >= between_surveys) start();
-    } else if (is_stuck_ && (newest_ == ended || States::waits_for_a_thread(newest_))) {
-      start();
+          std::exchange(next_survey_, waited + between_surveys) == between_surveys;
+      const bool was_reached = is_reached_.exchange(false);
+      const bool is_stuck = all_wait() && !is_first;
+      is_left_to_the_arena_ = is_stuck && was_reached;
+      if (is_stuck && !was_reached) start();
     }
+    if (is_stuck_ &&
+        (newest_ == ended || States::state_of(newest_) == States::State::waits_for_a_thread))
+      start();
     return is_stuck_;
   }
 
@@ -62,8 +69,8 @@ class Spares {
     const States::Survey survey = states_.survey();
     if (survey.any_works) return false;
     const std::set<pid_t> threads = in_jobs_();
-    return survey.any_spins ||
-           (!threads.empty() && std::ranges::all_of(threads, States::waits_for_a_thread));
+    return (survey.any_spins || !threads.empty()) &&
+           std::ranges::count(threads, States::State::other, States::state_of) == 0;
   }
 
   void start() {
@@ -93,11 +100,12 @@ class Spares {
   tbb::task_group_context& context_;
   std::function<bool()> run_one_;
   std::function<std::set<pid_t>()> in_jobs_;
-  std::atomic<bool> is_reached_{false};  ///< Since the last look.
+  std::atomic<bool> is_reached_{false};  ///< Since the last survey.
   std::atomic<bool> is_stuck_{false};
   std::atomic<pid_t> newest_{0};  ///< The spare that looked for a job last.
   States states_;
-  Clock::time_point next_survey_{};
+  std::chrono::milliseconds next_survey_ = between_surveys;
+  std::atomic<bool> is_left_to_the_arena_{false};
   landfall::detail::SpareThreads threads_;
 };
 

@@ -4,8 +4,9 @@
 // which is the body of a flow graph node that has a priority. Threads look for such a task between
 // any two others, also while they wait inside one.
 //
-// A runner starts no job inside another, nor on a stack that is half used. Both rules give way once
-// jobs are overdue, since those jobs may be what everything waits for. That is a "stall".
+// A runner starts no job inside another, nor on a stack that is half used. But jobs may be what
+// everything waits for. So the first rule gives way when all threads wait, and the second once jobs
+// are overdue. That is a "stall".
 #pragma once
 
 #include <oneapi/tbb/flow_graph.h>
@@ -195,10 +196,6 @@ class ArenaTasks final : public ReadyQueue, private Job {
     graph_->reserve_wait();
     arena_.enqueue([this] {
       is_enqueued_ = false;
-      if (is_stalled(Clock::now())) {
-        const std::lock_guard lock(mutex_);
-        stacks_.begin_at(__builtin_frame_address(0));  // No task lies below an enqueued one.
-      }
       if (jobs_.size() > 0) signals_->try_put(Way::when_idle);
       graph_->release_wait();
     });
@@ -216,11 +213,12 @@ class ArenaTasks final : public ReadyQueue, private Job {
   /// On the watchdog.
   bool look() {
     const auto waited = watchdog_.waited();
+    const bool is_urgent = spares_.look(waited);  // First, since a woken thread seems to work.
     if (waited >= Watchdog::tick) {
       is_passed_over_ = unstarted_ > 0;
       wake_unless_stopped();
     }
-    return spares_.look(waited);
+    return is_urgent;
   }
 
   /// It leaves the jobs to the runner, since a thread takes no signal while it is inside one. But a
@@ -244,9 +242,10 @@ class ArenaTasks final : public ReadyQueue, private Job {
     const Clock::time_point now = Clock::now();
     const Place place = find_place(frame, way, now);
     if (jobs_.size() == 0 || (way != Way::when_idle && now < pause_ends_ && remind())) return;
-    if (place.patience) {
+    if (place.is_inside_a_job || place.is_half_used) {
       // Without a relay, a job that lies below takes the others when it ends.
-      if (watchdog_.waited() < *place.patience && (remind() || !place.is_half_used)) return;
+      if (!place.may_be_used && (remind() || place.is_inside_a_job)) return;
+      if (place.is_inside_a_job) nesting_ends_ = now + Watchdog::patience;
       stall_ends_ = now + Watchdog::patience;
       last_stalled_job_ = jobs_.pushed();
     }
@@ -263,9 +262,9 @@ class ArenaTasks final : public ReadyQueue, private Job {
   }
 
   struct Place {
+    bool is_inside_a_job;
     bool is_half_used;
-    /// For how long jobs must have waited before one starts here, if a rule is against that.
-    std::optional<std::chrono::milliseconds> patience{};
+    bool may_be_used;
   };
 
   Place find_place(const void* frame, Way way, Clock::time_point now) {
@@ -277,11 +276,14 @@ class ArenaTasks final : public ReadyQueue, private Job {
     if (outer != nullptr && way == Way::below_a_job) outer->idle_job = outer->job_number;
 
     const bool is_half_used = stack.is_half_used_at(frame);
-    if (outer == nullptr && !is_half_used) return {is_half_used};
-    if (!is_stalled(now) || (outer != nullptr && outer->idle_job != outer->job_number))
-      return {is_half_used, Watchdog::patience};
-    // A tick lets jobs gather, so that each does not get a stack of its own.
-    return {is_half_used, is_half_used ? Watchdog::tick : std::chrono::milliseconds()};
+    const auto waited = watchdog_.waited();
+    const bool may_nest = outer == nullptr ||
+                          (waited >= Watchdog::patience && spares_.leave_it_to_the_arena()) ||
+                          (now < nesting_ends_.load() && outer->idle_job == outer->job_number);
+    // In a stall, a tick lets jobs gather, so that each does not get a stack of its own.
+    const bool has_room =
+        !is_half_used || waited >= (is_stalled(now) ? Watchdog::tick : Watchdog::patience);
+    return {outer != nullptr, is_half_used, may_nest && has_room};
   }
 
   void as_a_runner(const void* frame, const auto& work) {
@@ -406,6 +408,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
   std::atomic<unsigned> unstarted_{0};  ///< Runners whose signals have been taken.
   std::atomic<bool> is_passed_over_{false};
   std::atomic<Clock::time_point> stall_ends_{};
+  std::atomic<Clock::time_point> nesting_ends_{};
   std::atomic<std::uint64_t> last_stalled_job_{0};
   std::atomic<bool> relaying_{true};
   std::atomic<bool> stopped_{false};

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <execinfo.h>
 #include <pthread.h>
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -47,9 +49,18 @@ class KnownStacks {
   StackExtent around(const void* frame) {
     const auto known = by_top_.lower_bound(reinterpret_cast<std::uintptr_t>(frame));
     const StackExtent& own = StackExtent::of_this_thread();
-    const bool is_known = known != by_top_.end() && known->second.holds(frame) &&
-                          (!own.holds(frame) || known->second.lowest == own.lowest);
-    return is_known ? known->second : begin_at(frame);
+    if (known == by_top_.end() || !known->second.holds(frame)) return begin_at(frame);
+    const bool is_of_a_freed_stack = own.holds(frame)
+                                         ? known->second.lowest != own.lowest
+                                         : known->second.is_half_used_at(frame) && has_few_frames();
+    return is_of_a_freed_stack ? begin_at(frame) : known->second;
+  }
+
+ private:
+  static bool has_few_frames() {
+    constexpr int few = 24;
+    std::array<void*, few> frames{};
+    return backtrace(frames.data(), few) < few;
   }
 
   /// It replaces what was known of that memory, which may have been another stack's.
@@ -62,7 +73,6 @@ class KnownStacks {
     return by_top_[top] = {top - room, room + 1};
   }
 
- private:
   std::size_t other_bytes_;
   std::map<std::uintptr_t, StackExtent> by_top_;
 };

@@ -22,14 +22,22 @@ class ThreadStates {
     bool any_spins = false;
   };
 
-  /// Whether it sleeps on a lock, a condition or a future, and not on a timer or a file.
-  static bool waits_for_a_thread(pid_t thread) {
-    long call = -1;
-    return std::ifstream(path_of(thread, "syscall")) >> call && call == SYS_futex;
+  enum class State : std::uint8_t {
+    running,
+    waits_for_a_thread,  ///< On a lock, a condition or a future.
+    other,               ///< Such as asleep on a timer or a file.
+  };
+
+  static State state_of(pid_t thread) {
+    std::string call;
+    std::ifstream(path_of(thread, "syscall")) >> call;
+    if (call == "running") return State::running;
+    return call == std::to_string(SYS_futex) ? State::waits_for_a_thread : State::other;
   }
 
   /// Judges the process's other running threads by their time since the last survey. One that
-  /// spins calls `sched_yield`, and so spends much of it in the kernel.
+  /// spins calls `sched_yield`, and so spends much of it in the kernel, with no page fault, read or
+  /// write.
   Survey survey() {
     constexpr std::uint64_t fewest_ticks = 10;
     Survey found;
@@ -46,7 +54,8 @@ class ThreadStates {
       const std::uint64_t in_kernel = now.kernel_ticks - before.kernel_ticks;
       const std::uint64_t all = now.user_ticks - before.user_ticks + in_kernel;
       if (all < fewest_ticks) since = before;
-      (all >= fewest_ticks && 5 * in_kernel >= all ? found.any_spins : found.any_works) = true;
+      const bool spins = all >= fewest_ticks && 5 * in_kernel >= all && now.work == before.work;
+      (spins ? found.any_spins : found.any_works) = true;
     }
     times_ = std::move(kept);
     return found;
@@ -57,6 +66,7 @@ class ThreadStates {
     bool is_running = false;
     std::uint64_t user_ticks = 0;
     std::uint64_t kernel_ticks = 0;
+    std::string work{};  ///< It changes with each page fault, read and write.
   };
 
   static std::string path_of(pid_t thread, const char* file) {
@@ -69,7 +79,9 @@ class ThreadStates {
     std::getline(std::ifstream(path_of(thread, "stat")), text);
     std::istringstream fields(text.substr(text.rfind(')') + 1));  // After the thread's name.
     Times times{.is_running = fields >> text && text == "R"};
-    for (int field = 0; field < fields_before_the_times; ++field) fields >> text;
+    std::getline(std::ifstream(path_of(thread, "io")), times.work, '\0');
+    for (int field = 0; field < fields_before_the_times && fields >> text; ++field)
+      times.work += text;
     fields >> times.user_ticks >> times.kernel_ticks;
     return times;
   }

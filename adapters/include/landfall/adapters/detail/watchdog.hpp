@@ -19,7 +19,7 @@ class Watchdog {
  public:
   static constexpr std::chrono::milliseconds tick{50};
   /// Jobs are overdue when none has started for this long.
-  static constexpr std::chrono::seconds patience{1};
+  static constexpr std::chrono::milliseconds patience{1000};
 
   explicit Watchdog(const WaitingJobs& jobs) : jobs_(jobs) {}
   ~Watchdog() { stop(); }
