@@ -10,7 +10,9 @@
 #include <latch>
 #include <vector>
 
+#include "landfall/adapters/flow_graph.hpp"
 #include "landfall/adapters/onetbb.hpp"
+#include "landfall/node.hpp"
 
 namespace landfall::onetbb {
 namespace {
@@ -78,6 +80,22 @@ void cancel_the_shared_context() {
 
 TEST(OneTbbDeathTest, CancellingTheContextOfAllCallbacksEndsTheProcess) {
   EXPECT_DEATH(cancel_the_shared_context(), "cancel a task_group of its own");
+}
+
+void receive_with_no_successor() {
+  ThreadPool pool;
+  const Node node = Node::join({}, pool);
+  const std::array<int, 2> block{};
+  node.send(0, 0, block, [](const Completion&) {});
+  tbb::flow::graph graph;
+  ReceiveNode receive(graph, node);
+  receive.try_put({});
+  graph.wait_for_all();
+}
+
+TEST(OneTbbDeathTest, AFailedReceiveThatNoNodeOfTheGraphTakesEndsTheProcess) {
+  EXPECT_EXIT(receive_with_no_successor(), testing::ExitedWithCode(LANDFALL_EXIT_UNHEARD_FAILURE),
+              "no node of the flow graph took");
 }
 
 }  // namespace

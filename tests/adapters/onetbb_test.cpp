@@ -156,11 +156,11 @@ TEST_F(OneTbb, FlowGraphPassesOnFailures) {
   EXPECT_EQ(seen, ErrorCode::revoked);
 }
 
-TEST_F(OneTbb, ADrainReportsAFailureThatNoNodeOfTheGraphTakes) {
+TEST_F(OneTbb, ADrainReportsAFailedSendThatNoNodeOfTheGraphTakes) {
   tbb::flow::graph graph;
   onetbb::SendNode send(graph, channel);
-  onetbb::ReceiveNode receive(graph, channel);
-  peer == 1 ? send.try_put({peer, 0, outbox[0]}) : receive.try_put({peer, 0, {}});
+  channel.receive(peer, 0, {}, [](const Completion&) {});
+  send.try_put({peer, 0, outbox[0]});
   graph.wait_for_all();
   EXPECT_EQ(block_on([](Callback done) { node->drain(std::move(done)); }).error.code,
             ErrorCode::too_large);

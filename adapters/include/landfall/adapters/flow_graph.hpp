@@ -2,6 +2,8 @@
 
 #include <oneapi/tbb/flow_graph.h>
 
+#include <cstdio>
+#include <cstdlib>
 #include <memory>
 #include <utility>
 
@@ -10,20 +12,34 @@
 
 namespace landfall::onetbb {
 
+namespace detail {
+
+/// An `async_node` drops what no successor takes, and the program would go on as after a success.
+inline void report_dropped(const Error& failure) {
+  if (auto leave_to_a_drain = landfall::detail::keep_unheard(failure)) return leave_to_a_drain();
+  const ErrorCode code = failure.code;
+  if (code == ErrorCode::revoked || code == ErrorCode::cancelled || code == ErrorCode::closed)
+    return;
+  std::fprintf(stderr, "landfall: no node of the flow graph took this failure: %s\n",
+               failure.message.c_str());
+  std::_Exit(LANDFALL_EXIT_UNHEARD_FAILURE);
+}
+
+}  // namespace detail
+
 /// A callback that puts its completion out of an `async_node`. From this call until then, the
 /// graph's `wait_for_all` waits for it. Give it to at most one operation. If it is destroyed unrun,
 /// as when `send_copy` refuses, it puts out nothing and the graph no longer waits.
 ///
-/// A failure that no successor takes is reported as if the operation had no callback.
+/// If no successor takes a failure, that of a send goes to a drain. That of a receive ends the
+/// process, unless a revoke, a cancel or a close caused it.
 template <typename Gateway>
 Callback put_into(Gateway& gateway) {
   const auto release = [](Gateway* reserved) { reserved->release_wait(); };
   gateway.reserve_wait();
   std::unique_ptr<Gateway, decltype(release)> reserved(&gateway, release);
   return [reserved = std::move(reserved)](const Completion& done) mutable {
-    if (!reserved->try_put(done) && !done.ok()) {
-      if (auto leave_unheard = landfall::detail::keep_unheard(done.error)) leave_unheard();
-    }
+    if (!reserved->try_put(done) && !done.ok()) detail::report_dropped(done.error);
     reserved.reset();
   };
 }

@@ -45,32 +45,36 @@ class Spares {
     if (waited < between_surveys) {
       is_left_to_the_arena_ = false;
       states_ = {};
+      agreeing_surveys_ = 0;
       next_survey_ = between_surveys;
     } else if (waited >= next_survey_) {
-      const bool is_first =
-          std::exchange(next_survey_, waited + between_surveys) == between_surveys;
+      next_survey_ = waited + between_surveys;
       const bool was_reached = is_reached_.exchange(false);
-      const bool is_stuck = all_wait() && !is_first;
+      const bool is_stuck = all_wait();
       is_left_to_the_arena_ = is_stuck && was_reached;
       if (is_stuck && !was_reached) start();
     }
-    if (is_stuck_ &&
-        (newest_ == ended || States::state_of(newest_) == States::State::waits_for_a_thread))
-      start();
+    if (is_stuck_ && (newest_ == ended || States::waits_for_a_thread(newest_))) start();
     return is_stuck_;
   }
 
  private:
   using States = landfall::detail::ThreadStates;
-  static constexpr std::chrono::milliseconds between_surveys{500};
+  static constexpr std::chrono::milliseconds between_surveys{250};
+  static constexpr int surveys_needed = 3;  ///< A busy thread may be caught waiting for a lock.
   static constexpr pid_t ended = -1;
 
   bool all_wait() {
     const States::Survey survey = states_.survey();
-    if (survey.any_works) return false;
     const std::set<pid_t> threads = in_jobs_();
-    return (survey.any_spins || !threads.empty()) &&
-           std::ranges::count(threads, States::State::other, States::state_of) == 0;
+    if (survey.is_unsure && !survey.any_works) return false;
+    const auto waits = [&](pid_t thread) {
+      return survey.spinning.contains(thread) || States::waits_for_a_thread(thread);
+    };
+    const bool agrees = !survey.any_works && (!survey.spinning.empty() || !threads.empty()) &&
+                        std::ranges::all_of(threads, waits);
+    agreeing_surveys_ = agrees ? agreeing_surveys_ + 1 : 0;
+    return agreeing_surveys_ >= surveys_needed;
   }
 
   void start() {
@@ -104,6 +108,7 @@ class Spares {
   std::atomic<bool> is_stuck_{false};
   std::atomic<pid_t> newest_{0};  ///< The spare that looked for a job last.
   States states_;
+  int agreeing_surveys_ = 0;
   std::chrono::milliseconds next_survey_ = between_surveys;
   std::atomic<bool> is_left_to_the_arena_{false};
   landfall::detail::SpareThreads threads_;

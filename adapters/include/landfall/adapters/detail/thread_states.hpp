@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <fstream>
 #include <map>
+#include <set>
 #include <sstream>
 #include <string>
 #include <utility>
@@ -18,24 +19,18 @@ namespace landfall::detail {
 class ThreadStates {
  public:
   struct Survey {
-    bool any_works = false;  ///< It is also true if that cannot be told yet.
-    bool any_spins = false;
+    bool any_works = false;
+    bool is_unsure = false;  ///< A thread has had too little time to be judged.
+    std::set<pid_t> spinning{};
   };
 
-  enum class State : std::uint8_t {
-    running,
-    waits_for_a_thread,  ///< On a lock, a condition or a future.
-    other,               ///< Such as asleep on a timer or a file.
-  };
-
-  static State state_of(pid_t thread) {
-    std::string call;
-    std::ifstream(path_of(thread, "syscall")) >> call;
-    if (call == "running") return State::running;
-    return call == std::to_string(SYS_futex) ? State::waits_for_a_thread : State::other;
+  /// Whether it sleeps on a lock, a condition or a future, and not on a timer or a file.
+  static bool waits_for_a_thread(pid_t thread) {
+    long call = -1;
+    return std::ifstream(path_of(thread, "syscall")) >> call && call == SYS_futex;
   }
 
-  /// Judges the process's other running threads by their time since the last survey. One that
+  /// Judges the process's other threads by their time since the last survey. One that
   /// spins calls `sched_yield`, and so spends much of it in the kernel, with no page fault, read or
   /// write.
   Survey survey() {
@@ -49,13 +44,18 @@ class ThreadStates {
           static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
       const Times now = times_of(thread);
       Times& since = kept[thread] = now;
-      if (!now.is_running || thread == gettid()) continue;
+      if (thread == gettid()) continue;
       const Times before = times_.try_emplace(thread, now).first->second;
       const std::uint64_t in_kernel = now.kernel_ticks - before.kernel_ticks;
       const std::uint64_t all = now.user_ticks - before.user_ticks + in_kernel;
-      if (all < fewest_ticks) since = before;
-      const bool spins = all >= fewest_ticks && 5 * in_kernel >= all && now.work == before.work;
-      (spins ? found.any_spins : found.any_works) = true;
+      if (all >= fewest_ticks && 5 * in_kernel >= all && now.work == before.work) {
+        found.spinning.insert(thread);
+      } else if (all >= fewest_ticks) {
+        found.any_works = true;
+      } else if (now.is_running) {
+        found.is_unsure = true;
+        since = before;
+      }
     }
     times_ = std::move(kept);
     return found;
