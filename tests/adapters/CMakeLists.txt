@@ -33,6 +33,9 @@ if(TARGET landfall::onetbb)
     set_tests_properties(adapter.onetbb.${name} PROPERTIES LABELS adapters TIMEOUT 600)
   endforeach()
 
+  # Its waiting threads spin.
+  set_tests_properties(adapter.onetbb.stalls PROPERTIES PROCESSORS 3)
+
   add_executable(onetbb_exit onetbb_exit.cpp)
   target_link_libraries(onetbb_exit PRIVATE landfall::onetbb)
   # These end with tasks queued, in memory of oneTBB's that the leak checker does not search.
