@@ -26,10 +26,7 @@ using Finish = std::function<void(Completion)>;
 class TeamQueue final : public ReadyQueue {
  public:
   /// Runs what is queued, and what that queues in turn.
-  ~TeamQueue() override {
-    stand_in_.reset();
-    team_->end_spares();
-  }
+  ~TeamQueue() override { team_->end_own_threads(std::move(stand_in_)); }
 
   /// Opens a parallel region whose first task is `start`. Returns once that task's argument has
   /// been called and all tasks have ended. Throws `Exception` if another `run` has not returned.

@@ -106,9 +106,14 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     call_own_threads();  // The tasks that are left may wait for callbacks.
   }
 
-  /// A callback or exit() cannot wait for them, since they may be waiting for the caller.
-  void end_spares() {
+  /// For the queue's destructor.
+  void end_own_threads(std::unique_ptr<ThreadPool> stand_in) {
+    std::unique_lock lock(looking_);
+    is_ending_ = true;
+    lock.unlock();
+    stand_in.reset();
     has_lost_its_queue_ = true;
+    // A callback or exit() cannot wait for the spares, since they may be waiting for the caller.
     if (!landfall::detail::WaitObserver::is_on_this_thread() && !exits_under_a_node())
       spares_.wait_for_all();
     watchdog_.stop();
@@ -243,8 +248,9 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   void look() {
     if (is_dispatching_ && watchdog_.waited() >= Watchdog::patience) is_overdue_ = true;
     if (!needs_own_threads()) return;
-    if (!is_stand_in_busy_ && !has_lost_its_queue_) return wake_the_stand_in();
-    if (turn_holder_ != std::thread::id() || is_spare_due_.exchange(true)) return;
+    const std::lock_guard lock(looking_);
+    if (!is_stand_in_busy_ && !is_ending_) return wake_the_stand_in();
+    if (waiting_ == 0 || turn_holder_ != std::thread::id() || is_spare_due_.exchange(true)) return;
     const auto serve = [self = shared_from_this()] {
       while (self->run_one_outside()) continue;
     };
@@ -293,6 +299,8 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   std::atomic<bool> is_stand_in_busy_{false};
   std::shared_ptr<Team> self_;                   // While the stand-in is due.
   std::atomic<bool> has_lost_its_queue_{false};  ///< And with it, the stand-in.
+  std::mutex looking_;
+  bool is_ending_ = false;  ///< The watchdog must not wake a stand-in that may have gone.
   std::mutex turn_;
   std::atomic<std::thread::id> turn_holder_{};
   std::atomic<unsigned> owed_{0};  ///< Jobs on the queue's own threads that the region waits for.
