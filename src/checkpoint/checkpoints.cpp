@@ -70,7 +70,18 @@ struct Checkpoints::State {
 
   /// The member has taken its copies along, and only `restore` makes new ones.
   void handle_departure(std::uint64_t view) const {
-    if (view == view_in_use.number() && protocol.relies_on_copies())
+    if (view != view_in_use.number() || !protocol.relies_on_copies()) return;
+    // Once both copies of a part have left, a next view could only fail the ranks that remain.
+    const auto find_loss = [&](Callback done) {
+      node.core().command([pairs = protocol.copies().pairs(),
+                           done = std::move(done)](protocol::Engine& engine) mutable {
+        const bool is_lost = std::ranges::any_of(pairs, [&](const auto& pair) {
+          return engine.peer(pair.first).has_left && engine.peer(pair.second).has_left;
+        });
+        done({.error = {is_lost ? ErrorCode::bad_checkpoint : ErrorCode::ok}});
+      });
+    };
+    if (!checkpoint::error_of([&] { waiter.await(find_loss); }))
       end_view("a member has left before `finish`, with its copies of the checkpoint");
   }
 
@@ -107,9 +118,11 @@ Checkpoints::~Checkpoints() {
   state_->waiter.stop();
   const View& view = state_->newest_view;
   if (!view) state_->node.core().has_checkpoints = false;
-  if (state_->pending == 0) return;
-  if (view)
+  const bool is_idle = state_->pending == 0;
+  // A member that has failed is ending no last collective, so the others need not wait.
+  if (view && (!is_idle || (std::uncaught_exceptions() > 0 && state_->protocol.relies_on_copies())))
     view.channel(Group::collectives_channel).revoke("a member has destroyed its checkpoints");
+  if (is_idle) return;
   block_on<bool>([&](auto then) {
     state_->thread.run_at({}, [then = std::move(then)]() mutable { then(true); });
   });

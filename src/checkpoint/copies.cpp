@@ -66,6 +66,7 @@ void Copies::spread(Group& group, const Label& label, std::span<const PartId> wa
     return lower;
   });
 
+  std::set<std::pair<Rank, Rank>> pairs;
   std::vector<PartId> missing;
   std::vector<BlockName> names;
   for (PartId part = 0; part < label.parts; ++part) {
@@ -75,7 +76,9 @@ void Copies::spread(Group& group, const Label& label, std::span<const PartId> wa
            "the checkpoint of step {} is lost, with both ranks that kept part {}", label.step,
            part);
     }
-    const bool must_keep = second == nobody && group.hosts().partner_of(first) == group.seat();
+    const Seat partner = second != nobody ? second : group.hosts().partner_of(first);
+    pairs.emplace(group.rank_at(first), group.rank_at(partner));
+    const bool must_keep = partner == group.seat();
     if (held.contains(part) || !(must_keep || std::ranges::binary_search(wanted, part))) continue;
     missing.push_back(part);
     names.push_back({group.rank_at(first), key_of(label, part)});
@@ -88,6 +91,7 @@ void Copies::spread(Group& group, const Label& label, std::span<const PartId> wa
       for (Pinned& image : fetch(group, some)) held[missing[next++]] = std::move(image);
     }
   });
+  pairs_ = std::move(pairs);
 }
 
 }  // namespace landfall::checkpoint

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "checkpoint/group.hpp"
@@ -31,7 +32,11 @@ class Copies {
   /// ones, which are in rising order. Throws `bad_checkpoint` if no member has some part.
   void spread(Group& group, const Label& label, std::span<const PartId> wanted);
 
+  /// The pairs of ranks to which the last `spread` has left some part.
+  [[nodiscard]] const std::set<std::pair<Rank, Rank>>& pairs() const { return pairs_; }
+
  private:
+  std::set<std::pair<Rank, Rank>> pairs_;
   std::map<std::uint64_t, std::map<PartId, Pinned>> images_;  ///< By the checkpoint's nonce.
 };
 

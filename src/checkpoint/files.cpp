@@ -16,12 +16,6 @@ namespace fs = std::filesystem;
 /// Between two, the work finds out whether it has been abandoned.
 constexpr std::size_t piece_bytes = 1 << 20;
 
-dev_t device_of(const fs::path& path) {
-  struct stat status {};
-  if (::stat(path.c_str(), &status) != 0) fail_to("read", path);
-  return status.st_dev;
-}
-
 }  // namespace
 
 void fail_to(std::string_view verb, const fs::path& path, int number) {
@@ -65,6 +59,17 @@ Pinned read_file(const fs::path& path, Errand& errand) {
   });
 }
 
+fs::path lasting_path(const fs::path& path) {
+  if (path.is_absolute()) return path;
+  std::error_code error;
+  const fs::path working = fs::current_path(error);
+  if (!error && fs::exists(working, error)) return working / path;
+  // A folder above is closed to this user. The descriptor stays open, as work may be left behind.
+  const int folder = ::open(".", O_PATH | O_CLOEXEC);
+  if (folder < 0) fail_to("find", path);
+  return fmt::format("/proc/self/fd/{}", folder) / path;
+}
+
 bool is_there(const fs::path& path) {
   // Unlike `stat`, opening makes an NFS client ask its server.
   const os::Descriptor file(TEMP_FAILURE_RETRY(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
@@ -85,12 +90,12 @@ void flush_folder(const fs::path& path) {
 }
 
 void flush_parents(const fs::path& path) {
-  std::error_code error;
-  fs::path folder = fs::canonical(path, error);
-  if (error) fail_to("read", path, error.value());
-  for (const dev_t device = device_of(folder); folder.has_relative_path();) {
-    folder = folder.parent_path();
-    if (device_of(folder) != device) return;
+  struct stat below {};
+  struct stat above {};
+  if (::stat(path.c_str(), &below) != 0) fail_to("read", path);
+  for (fs::path folder = path / ".."; ::stat(folder.c_str(), &above) == 0; folder /= "..") {
+    if (above.st_dev != below.st_dev || above.st_ino == below.st_ino) return;
+    below = above;
     if (::faccessat(AT_FDCWD, folder.c_str(), R_OK | W_OK, AT_EACCESS) == 0) flush_folder(folder);
   }
 }

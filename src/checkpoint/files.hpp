@@ -17,6 +17,8 @@ namespace landfall::checkpoint {
 void write_file(const std::filesystem::path& path, ImageSource image, Errand& errand);
 Pinned read_file(const std::filesystem::path& path, Errand& errand);
 
+/// Names the same place even if the program changes its working folder.
+std::filesystem::path lasting_path(const std::filesystem::path& path);
 bool is_there(const std::filesystem::path& path);
 /// Renames `from` to a name that nobody else uses. False if it is not there any more.
 bool move_if_there(const std::filesystem::path& from, const std::filesystem::path& to);

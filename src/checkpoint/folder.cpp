@@ -80,13 +80,17 @@ Survey Folder::survey(Errand& errand) const {
 }
 
 Survey Folder::examine_all(std::span<const Entry> entries, Errand& errand) const {
-  // In layout 1 a draft had its number from the start, which was one above the last checkpoint's.
+  // In layout 1 a draft had its number from the start. A gap below it shows a lost seal.
   const auto published = std::ranges::find_if(entries, [this](const Entry& entry) {
     return entry.number > 0 &&
            (entry.nonce >> random_bits == layout_version || is_there(path_of(entry, seal_part)));
   });
   Entry newest = published != entries.end() ? *published : Entry();
-  if (!entries.empty() && entries.front().number > newest.number + 1) newest = entries.front();
+  std::uint64_t reached = newest.number;
+  for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
+    if (entry->number == reached + 1) ++reached;
+  }
+  if (!entries.empty() && entries.front().number > reached) newest = entries.front();
 
   Survey survey = newest.number > 0 ? examine(newest, errand) : Survey();
   bool knows_history = survey.label.sequence > 0;
@@ -118,7 +122,9 @@ Survey Folder::examine(const Entry& entry, Errand& errand) const {
     return Survey{entry, Survey::Fault::damage, std::move(text)};
   };
   errand.reach(path);
-  if (!is_there(path)) return damage(path + " is missing");
+  if (!is_there(path))
+    return damage(path +
+                  " is missing: put it back, or remove its folder to do without that checkpoint");
   const Pinned image = read_file(path, errand);
   Contents seal;
   if (const Error error = error_of([&] { seal = read_image(image, path); })) {

@@ -13,6 +13,12 @@ std::span<const SavedBlock> Share::blocks_of(PartId part) const {
           std::ranges::upper_bound(blocks, part, {}, &SavedBlock::part)};
 }
 
+void Parts::begin_view() {
+  asked_count_ = 0;
+  has_checkpoint_ = false;
+  unrestored_ = {};
+}
+
 void Parts::note_asked(std::span<const PartId> parts) {
   if (!parts.empty() && parts.back() < max_parts)
     asked_count_ = std::max<std::uint64_t>(asked_count_, parts.back() + 1);
@@ -23,6 +29,10 @@ void Parts::note_restored(Group& group, const Label& last, std::span<const PartI
   // One more, so that the members meet even if nothing has been saved.
   std::vector<std::uint32_t> is_wanted(last.parts + 1);
   for (const PartId part : parts) is_wanted[std::min<std::uint64_t>(part, last.parts)] = 1;
+  // The program knows what it has saved itself, unless its parts may have gone with its ranks.
+  if (last.nonce == planned_.nonce) saved_ = planned_;
+  if (last.nonce == saved_.nonce && group.view().members().size() >= saved_.members)
+    std::ranges::fill(is_wanted, 1);
   is_wanted = group.reduce(std::move(is_wanted), Reduce::max);
   std::erase_if(unrestored_, [&](PartId part) { return is_wanted[part] != 0; });
 }
@@ -36,7 +46,12 @@ void Parts::note_found(const Label& last) {
   std::iota(unrestored_.begin(), unrestored_.end(), 0);
 }
 
+void Parts::note_planned(const Group& group, const Plan& plan) {
+  planned_ = {plan.label.nonce, group.view().members().size()};
+}
+
 void Parts::note_saved() {
+  saved_ = planned_;
   has_checkpoint_ = true;
   unrestored_ = {};
 }

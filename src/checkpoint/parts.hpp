@@ -24,15 +24,18 @@ struct Plan {
   std::vector<PartId> dropped{};
 };
 
-/// Keeps track of the parts that a program has in one view. All members make the same calls.
+/// Keeps track of the parts that a program has. All members make the same calls.
 class Parts {
  public:
+  void begin_view();
   /// This member has asked for these, which are in rising order. So they exist, if only as empty.
   void note_asked(std::span<const PartId> parts);
   /// It has also got them, from `last`.
   void note_restored(Group& group, const Label& last, std::span<const PartId> parts);
   /// Only a checkpoint that the view has inherited can hold parts of which the program is unaware.
   void note_found(const Label& last);
+  /// The members are about to write this, which a later view may restore.
+  void note_planned(const Group& group, const Plan& plan);
   void note_saved();
 
   [[nodiscard]] const std::vector<PartId>& unrestored() const { return unrestored_; }
@@ -41,6 +44,14 @@ class Parts {
                           std::vector<SavedBlock> blocks) const;
 
  private:
+  /// A save that this process has taken part in.
+  struct Written {
+    std::uint64_t nonce = 0;
+    std::size_t members = 0;
+  };
+
+  Written planned_;
+  Written saved_;
   std::uint64_t asked_count_ = 0;
   bool has_checkpoint_ = false;
   std::vector<PartId> unrestored_;

@@ -61,7 +61,7 @@ Restored Protocol::restore(const View& view, std::vector<PartId> parts) {
 
 void Protocol::enter(const View& view) {
   written_.reset();
-  parts_ = {};
+  parts_.begin_view();
   last_ = {};
   is_last_settled_ = !folder_;
   const std::optional<Commit>& committed = view.committed();
@@ -162,6 +162,7 @@ void Protocol::save(std::uint64_t step, std::vector<SavedBlock> blocks) {
 
   Plan plan = parts_.plan(*group_, last_, step, std::move(blocks));
   require_empty(std::move(plan.dropped));
+  parts_.note_planned(*group_, plan);
   folder_ ? save_in_folder(std::move(plan)) : save_in_memory(plan);
 }
 

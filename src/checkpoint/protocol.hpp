@@ -26,6 +26,7 @@ class Protocol {
   [[nodiscard]] bool relies_on_copies() const {
     return !folder_ && stage_ != Stage::finished && (last_.sequence > 0 || written_);
   }
+  [[nodiscard]] const Copies& copies() const { return copies_; }
 
  private:
   /// From `closing` on all members have called `finish`, and from `removing` on the log says so.

@@ -29,21 +29,13 @@ struct Sightings {
   bool operator==(const Sightings&) const = default;
 };
 
-/// The program may change its working folder later.
-std::filesystem::path absolute_path(const std::string& folder) {
-  std::error_code error;
-  std::filesystem::path path = std::filesystem::absolute(folder, error);
-  if (error) fail_to("find", folder, error.value());
-  return path;
-}
-
 }  // namespace
 
 SharedFolder::SharedFolder(const Channel& node, Waiter waiter, const CheckpointOptions& options,
                            std::uint32_t run)
     : node_(node),
       disk_(node, std::move(waiter)),
-      path_(absolute_path(options.folder)),
+      path_(lasting_path(options.folder)),
       subject_{options.subject, options.subject.empty()},
       run_(run) {}
 
@@ -128,8 +120,16 @@ void SharedFolder::fail_as_gone(const Entry& entry) const {
        (path_ / entry.name()).string());
 }
 
+/// A leader that was retired while paused could publish it at any time, and shut out the next job.
+void SharedFolder::withdraw_interrupted(Group& group) {
+  const std::uint64_t nonce = group.reduce(std::vector{interrupted_}, Reduce::max).front();
+  if (nonce != 0) group.by_leader([&] { try_to_remove({{0, nonce}}); });
+  interrupted_ = 0;
+}
+
 Survey SharedFolder::locate(Group& group) {
   agree_on_subject(group);
+  withdraw_interrupted(group);
   Survey found = survey_on_all(group);
   group.together([&] {
     const bool is_successors = has_saved_ && found.label.sequence > 0 && !is_own(found, group);
@@ -232,7 +232,7 @@ std::uint64_t SharedFolder::claim(Group& group, const Label& label, bool is_last
   });
   group.by_leader([&] {
     if (!found.drafts.empty()) {
-      remove(found.drafts, Flush::no);
+      remove_drafts(found, Flush::no);
       found = survey_as_owner(group);  // One of them may have been published first.
     }
     if (is_last_sound) remove_outdated(found);
@@ -245,6 +245,7 @@ std::uint64_t SharedFolder::claim(Group& group, const Label& label, bool is_last
 }
 
 Label SharedFolder::write(Group& group, Label label, Share share, bool is_last_sound) {
+  interrupted_ = label.nonce;
   try {
     label.sequence = claim(group, label, is_last_sound) + 1;
     group.together([&] {
@@ -265,6 +266,7 @@ Label SharedFolder::write(Group& group, Label label, Share share, bool is_last_s
     if (is_agreed(error.code())) give_up(group, label);
     throw;
   }
+  interrupted_ = 0;
   base_ = Entry::of(label);
   note_saved(label);
   return label;
@@ -299,7 +301,7 @@ void SharedFolder::remove_all(Group& group, const Entry& base) {
   group.by_leader([&] { found = survey_as_owner(group, true); });
   group.together([] {});  // As in `claim`.
   group.by_leader([&] {
-    remove(found.drafts, Flush::yes);
+    remove_drafts(found, Flush::yes);
     found = survey_as_owner(group, true);
     // The newest goes last, so that no crash leaves an older one to resume from.
     remove(found.outdated, Flush::yes);
@@ -332,6 +334,14 @@ void SharedFolder::remove(const std::vector<Entry>& entries, Flush flush) {
     throw_if(kept);
     return left;
   }));
+}
+
+void SharedFolder::remove_drafts(const Survey& found, Flush flush) try {
+  remove(found.drafts, flush);
+} catch (const Exception& error) {
+  if (!is_agreed(error.code())) throw;
+  fail(error.code(), "{}. Another run may yet complete that draft, so its owner must remove it",
+       error.what());
 }
 
 void SharedFolder::try_to_remove(const std::vector<Entry>& entries) try {

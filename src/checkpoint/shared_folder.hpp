@@ -18,7 +18,7 @@ class SharedFolder {
   SharedFolder(const Channel& node, Waiter waiter, const CheckpointOptions& options,
                std::uint32_t run);
 
-  /// Finds the checkpoint that counts, and changes nothing. It throws if this run must not save
+  /// Finds the checkpoint that counts. It throws if this run must not save
   /// here. After mere damage it may, so that is in the result.
   Survey locate(Group& group);
 
@@ -48,6 +48,7 @@ class SharedFolder {
   auto on_disk(Work work);
 
   void agree_on_subject(Group& group);
+  void withdraw_interrupted(Group& group);
   Survey survey();
   Survey survey_on_all(Group& group);
   [[nodiscard]] bool is_own(const Survey& survey, const Group& group) const;
@@ -63,6 +64,7 @@ class SharedFolder {
   void give_up(Group& group, const Label& label);
   /// Throws if one of them keeps its name.
   void remove(const std::vector<Entry>& entries, Flush flush);
+  void remove_drafts(const Survey& found, Flush flush);
   void try_to_remove(const std::vector<Entry>& entries);
   void warn_of_leftover(const Error& error);
 
@@ -75,8 +77,9 @@ class SharedFolder {
   Entry base_{};
   Entry
       known_{};  ///< The newest checkpoint that this run is known to have found whole, or written.
-  Entry draft_{};                ///< The last that this process has made.
-  std::vector<Entry> previous_;  ///< What the leader left standing before it wrote.
+  Entry draft_{};                  ///< The last that this process has made.
+  std::vector<Entry> previous_;    ///< What the leader left standing before it wrote.
+  std::uint64_t interrupted_ = 0;  ///< The nonce of a save that has begun and not succeeded.
   bool has_saved_ = false;
   bool has_flushed_parents_ = false;
   bool has_told_of_fresh_start_ = false;

@@ -221,6 +221,38 @@ TEST(InMemory, AMemberThatClosesWithItsCopiesEndsTheView) {
   job.expect_to_resume_from(10);
 }
 
+TEST(InMemory, AMemberThatThrowsEndsTheViewItself) {
+  Job job(4, CheckpointOptions());
+  job.start_and_save(10);
+  const Inbox<Completion> receives;
+  job.views[0].channel().receive(2, 0, {}, receives);
+  const auto fail = [&] {
+    const auto member = job.members.extract(1);
+    throw std::runtime_error("a failure");
+  };
+  EXPECT_ANY_THROW(fail());
+  EXPECT_THAT(receives.next(std::chrono::seconds(10)), FailedWith(ErrorCode::revoked));
+}
+
+TEST(InMemory, TheViewGoesOnIfBothCopiesOfAPartHaveLeft) {
+  Job job(4, CheckpointOptions());
+  job.start_and_save(10);
+  const Inbox<Completion> receives;
+  job.views[0].channel().receive(2, 0, {}, receives);
+  const std::jthread closing([&] { job.nodes[1].close(); });
+  job.nodes[3].close();
+  EXPECT_TRUE(receives.stays_empty(std::chrono::seconds(3)));
+}
+
+TEST_P(Anywhere, AJobThatHasKeptItsSizeNeedNotRestoreAllThatItHasSaved) {
+  job_.start_and_save(10);
+  job_.replace(3);
+  job_.next_view();
+  job_.on_all<Restored>(
+      [&](Rank rank, auto then) { job_.members.at(rank).restore(job_.views[rank], {0}, then); });
+  EXPECT_THAT(job_.finish(), all_succeed());
+}
+
 // That is what `exit` does in a forked child.
 TEST_F(InAFolder, AChildThatFlushesItsStreamsDamagesNoPart) {
   Job job(1, options_);

@@ -239,19 +239,31 @@ TEST_F(InAFolder, FinishFlushesTheRemovalBeforeItDeletesAFile) {
   EXPECT_THAT(verbs.substr(0, verbs.find("remove")), HasSubstr("rename open flush"));
 }
 
+void interrupt_a_save(Job& job, const std::string& folder) {
+  const FileHook hook(folder, [view = job.views[0]](const std::string& operation) {
+    if (operation.starts_with("flush") && operation.ends_with("part-0"))
+      view.channel().revoke("a fault");
+    return 0;
+  });
+  EXPECT_THAT(job.save(20), all_fail_with(ErrorCode::revoked, "a fault"));
+}
+
+TEST_F(InAFolder, TheNextViewLeavesNoDraftForAnOldLeaderToPublish) {
+  Job job(2, options_);
+  job.start_and_save(10);
+  interrupt_a_save(job, options_.folder);
+  const fs::path draft = *files_below(options_.folder).begin();
+  job.replace(0);
+  job.expect_to_resume_from(10);
+  EXPECT_FALSE(exists(draft)) << draft;
+}
+
 TEST_F(InAFolder, WhatAnEndedSaveHasLeftGoesBeforeTheNextOneWrites) {
   Job job(2, options_);
   job.start_and_save(10);
-  {
-    const FileHook hook(options_.folder, [view = job.views[0]](const std::string& operation) {
-      if (operation.starts_with("flush") && operation.ends_with("part-0"))
-        view.channel().revoke("a fault");
-      return 0;
-    });
-    EXPECT_THAT(job.save(20), all_fail_with(ErrorCode::revoked, "a fault"));
-  }
-  job.next_view();
-  EXPECT_THAT(job.restore(), all_succeed());
+  interrupt_a_save(job, options_.folder);
+  Job next(2, options_);
+  next.expect_to_resume_from(10);
   ASSERT_EQ(attempts(), 2);
   std::atomic<std::size_t> while_writing = 0;
   const FileHook hook(options_.folder, [&](const std::string& operation) {
@@ -259,7 +271,7 @@ TEST_F(InAFolder, WhatAnEndedSaveHasLeftGoesBeforeTheNextOneWrites) {
       while_writing = attempts();
     return 0;
   });
-  EXPECT_THAT(job.save(30), all_succeed());
+  EXPECT_THAT(next.save(30), all_succeed());
   EXPECT_EQ(while_writing, 2);
 }
 
@@ -274,6 +286,7 @@ TEST_F(InAFolder, WhatTheLastReleaseWroteOpensWhole) {
   for (const Released& old : {Released{"no-subject", "", 3},
                               {"killed-in-first-save", "survey 7", 0},
                               {"killed-in-save", "survey 7", 2},
+                              {"killed-twice", "", 1},
                               {"killed-after-seal", "survey 7", 3}}) {
     SCOPED_TRACE(old.name);
     options_ = {folder_.path() / old.name, old.subject};
