@@ -72,7 +72,8 @@ def run(scenario: Scenario, cores: Cores, options: argparse.Namespace) -> Outcom
         outcome = Outcome(status)
     except ValueError:
         outcome, last_words = Outcome.FAILS, f"it did not end by itself (status {status})"
-    if options.keep:
+    if options.keep or outcome is not Outcome.holds:
+        shutil.copy(log, Path(folder) / "scenario.log")  # The next run overwrites the original.
         last_words += f" (its files are in {folder})"
     else:
         shutil.rmtree(folder, ignore_errors=True)
@@ -89,7 +90,7 @@ def parse_options() -> argparse.Namespace:
     add("--control", action="store_true", help="run those that have a control, without the fault")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="change a parameter")
     add("--limit", type=int, metavar="SECONDS", help="in place of each scenario's time limit")
-    add("--keep", action="store_true", help="keep the ranks' logs and records")
+    add("--keep", action="store_true", help="keep the logs and records even if it holds")
     add("--build", type=lambda text: Path(text).resolve(), required=True, help="the build folder")
     return parser.parse_args()
 
