@@ -33,12 +33,20 @@ void Copiers::ask_for_a_thread() {
   ++copiers_;
 }
 
+/// Each slow buffer uses up a thread, and on busy cores the next takes milliseconds to start.
+/// Taking from both ends in turn spares those starts to what was posted before or after a run of
+/// them.
+Operation& Copiers::take_next() {
+  takes_oldest_ = !takes_oldest_;
+  return *waiting_.extract(takes_oldest_ ? waiting_.begin() : std::prev(waiting_.end())).mapped();
+}
+
 void Copiers::run() {
   take_role(like_a_mover, cores_);
   std::unique_lock lock(mutex_);
   has_asked_ = false;
   while (!waiting_.empty()) {
-    Operation& operation = *waiting_.extract(waiting_.begin()).mapped();
+    Operation& operation = take_next();
     ask_for_a_thread();
     lock.unlock();
     protocol::Copies::run(operation);

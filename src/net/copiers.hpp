@@ -33,6 +33,7 @@ class Copiers {
 
  private:
   void ask_for_a_thread();
+  protocol::Operation& take_next();
   void run();
 
   ThreadReserve& threads_;
@@ -45,6 +46,7 @@ class Copiers {
   std::map<std::uint64_t, protocol::Operation*> waiting_;  ///< By `order`.
   std::size_t copiers_ = 0;                                ///< Running or asked for.
   bool has_asked_ = false;                                 ///< For one that has not begun.
+  bool takes_oldest_ = false;
 };
 
 }  // namespace landfall::net

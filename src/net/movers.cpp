@@ -48,6 +48,19 @@ bool Movers::replace_mover(LoopIndex loop) {
   return true;
 }
 
+void Movers::run_aside(Function<void()>&& work) {
+  ++held_up_;
+  threads_.run([this, work = std::move(work), mover = std::make_unique<Mover>()]() mutable {
+    this_mover_ = mover.get();
+    take_role(1, cores_);
+    lock();
+    work();
+    unlock();
+    --held_up_;
+    leave_role();
+  });
+}
+
 void Movers::stop() {
   usage_.stop();
   stopping_ = true;

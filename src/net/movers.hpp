@@ -43,6 +43,8 @@ class Movers final : public protocol::BulkHost {
   void unlocked(absl::FunctionRef<void()> work) override;
   bool touch_pages(std::span<const iovec> memory, protocol::Access access) override;
   void populate(std::span<std::byte> part) override { memory::populate(part); }
+  bool is_resident(std::span<const iovec> memory) override { return memory::is_resident(memory); }
+  void run_aside(Function<void()>&& work) override;
   bool replace_mover(protocol::LoopIndex loop) override;
   void wake(protocol::LoopIndex loop) override { to_wake_.set(loop); }
   void tell_engine(EngineNotice notice) override;
@@ -80,7 +82,7 @@ class Movers final : public protocol::BulkHost {
   protocol::Bulk bulk_;
   std::bitset<64> to_wake_;  ///< By loop, once the lock is released.
   std::atomic<bool> stopping_{false};
-  std::atomic<std::size_t> held_up_{0};  ///< Replaced movers that have not ended.
+  std::atomic<std::size_t> held_up_{0};  ///< Replaced movers, and work aside, that go on.
   protocol::Time next_close_look_{};
   std::vector<std::shared_ptr<Mover>> serving_;  ///< By loop, and under the lock.
   ThreadReserve threads_;

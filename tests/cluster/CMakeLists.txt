@@ -5,6 +5,9 @@ target_sources(cluster_tests PRIVATE ../bootstrap/host.cpp)
 # tap.cpp stands between the library and these calls.
 target_link_options(cluster_tests PRIVATE
   "LINKER:--wrap=recv,--wrap=recvmsg,--wrap=send,--wrap=sendmsg,--wrap=listen")
+# true_success_test.cpp makes a rank seem loaded, and slow_record_test.cpp delays new threads.
+target_link_options(cluster_tests PRIVATE
+  "LINKER:--wrap=_ZN8landfall2os19cpu_time_of_processEv,--wrap=pthread_create")
 
 # Hundreds of busy processes on two cores would starve any test beside them. Each round of
 # ManyAtOnce waits for many threads in turn, so under a sanitizer it needs free cores to be in time.

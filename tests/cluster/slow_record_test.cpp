@@ -2,6 +2,7 @@
 
 #include <cstring>
 #include <deque>
+#include <latch>
 #include <thread>
 
 #include "tests/cluster/slow_page.hpp"
@@ -15,6 +16,8 @@ constexpr Tag special = 100;
 constexpr Rank culprit = 0;
 constexpr Rank partner = 1;
 constexpr Rank victim = 2;
+
+std::atomic<bool> threads_start_slowly{false};
 
 enum class Side { sender, receiver };
 
@@ -185,7 +188,11 @@ TEST_P(SlowRecords, ToTheSameRankTwice) {
 }
 
 /// `page_in` gets the culprit's slow records, each on a tag of its own, on a thread of its own.
-void move_many(Side side, const std::function<void(const std::deque<SlowRecord>&)>& page_in) {
+void move_many(
+    Side side, const std::function<void(const std::deque<SlowRecord>&)>& page_in,
+    const std::function<void(const Node&)>& meanwhile = [](const Node& node) {
+      expect_records_to_flow(node, 1 - node.rank(), 20);
+    }) {
   constexpr Tag count = 200;
   Scenario job({.ranks = 2});
   job.start([&](Node& node) {
@@ -198,7 +205,7 @@ void move_many(Side side, const std::function<void(const std::deque<SlowRecord>&
     }
     job.meet("posted", 2);
     const std::jthread pager([&] { page_in(slow); });
-    expect_records_to_flow(node, 1 - node.rank(), 20);
+    meanwhile(node);
     for (const SlowRecord& each : slow) each.expect_success();
     for (Tag on = 0; on < plain.size(); ++on) EXPECT_TRUE(plain[on].holds(record_bytes, on));
     EXPECT_TRUE(has_lost_nobody(node));
@@ -218,6 +225,23 @@ TEST_P(SlowRecords, ManyShortFaultsInARow) {
       std::this_thread::sleep_for(50ms);
       each.page().page_in();
     }
+  });
+}
+
+/// A start for each slow record would take 10 s.
+TEST_P(SlowRecords, MakeNoOtherWaitForAThreadForEach) {
+  std::latch traded(1);
+  const auto page_in = [&](const std::deque<SlowRecord>& slow) {
+    traded.wait();
+    for (const SlowRecord& each : slow) each.page().page_in();
+  };
+  move_many(GetParam(), page_in, [&](const Node& node) {
+    threads_start_slowly = true;
+    const auto start = Clock::now();
+    EXPECT_NO_THROW(trade(node, 1 - node.rank(), {record_bytes}));
+    EXPECT_LT((Clock::now() - start) / 1ms, 5000);
+    threads_start_slowly = false;
+    traded.count_down();
   });
 }
 
@@ -290,4 +314,14 @@ TEST(SlowSend, ThatIsCancelledHoldsUpNoOtherCancel) {
 }
 
 }  // namespace
+
+// The linker puts this in the place of pthread_create.
+decltype(pthread_create) start_thread_at_once asm("__real_pthread_create");
+decltype(pthread_create) start_thread asm("__wrap_pthread_create");
+int start_thread(pthread_t* thread, const pthread_attr_t* attributes, void* (*body)(void*),
+                 void* argument) noexcept {
+  if (threads_start_slowly) std::this_thread::sleep_for(50ms);
+  return start_thread_at_once(thread, attributes, body, argument);
+}
+
 }  // namespace landfall::test

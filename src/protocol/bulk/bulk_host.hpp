@@ -23,6 +23,11 @@ class BulkHost {
   /// The loop's thread is held up within `unlocked`. Has another serve the loop from now on. False
   /// if there is none to be had.
   virtual bool replace_mover(LoopIndex loop) = 0;
+  /// Only within `unlocked`. Whether `touch_pages` is likely to be quick.
+  virtual bool is_resident(std::span<const iovec> /*memory*/) { return true; }
+  /// Runs `work` later, with the lock, on a thread that serves no loop. Only a host that has denied
+  /// `is_resident` is asked to.
+  virtual void run_aside(Function<void()>&& /*work*/) {}
   /// Has `Bulk::handle_turn` called on that loop soon.
   virtual void wake(LoopIndex loop) = 0;
   /// Runs `notice` on the control loop, later, in the order of these calls.

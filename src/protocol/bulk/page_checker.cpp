@@ -44,7 +44,7 @@ bool PageChecker::has_available_buffer(const Chunk& chunk) const {
          (bundle->members_in(chunk.offset, chunk.size) & held_members_of(*chunk.transfer)) == 0;
 }
 
-bool PageChecker::check(Stream& stream, const ChunkRun& run, Visit on_change) {
+bool PageChecker::check(Stream& stream, const ChunkRun& run, const Visit& on_change) {
   assert(!stream.is_busy());
   PageCheck check{.stream = &stream, .loop = stream.connection->loop()};
   for (Chunk* chunk : run.chunks()) {
@@ -56,13 +56,17 @@ bool PageChecker::check(Stream& stream, const ChunkRun& run, Visit on_change) {
     }
   }
   if (check.steps.empty()) return true;
+  for (PageCheck::Step& step : check.steps)
+    step.may_go_aside = may_set_aside(*step.chunk->transfer);
 
   blocking_.push_back(check);
   running_.push_back(check);
   stream.page_check = &check;
   host_.unlocked([&] {
     for (int at = 0;; ++at) {
-      check.steps[at].is_usable = host_.touch_pages(check.steps[at].memory, access_);
+      PageCheck::Step& step = check.steps[at];
+      step.goes_aside = step.may_go_aside && !host_.is_resident(step.memory);
+      step.is_usable = !step.goes_aside && host_.touch_pages(step.memory, access_);
       if (at + 1 == std::ssize(check.steps) ||
           !check.position.compare_exchange_strong(at, at + 1)) {
         return;
@@ -71,16 +75,17 @@ bool PageChecker::check(Stream& stream, const ChunkRun& run, Visit on_change) {
   });
   check.running.unlink();
   if (check.stream == nullptr) {
-    --check.held->detached_checks;
-    --check.held->users;
-    on_change(*check.held);
+    let_go(check, on_change);
     return false;
   }
   stream.page_check = nullptr;
 
   for (const PageCheck::Step& step : check.steps) {
     Chunk& chunk = *step.chunk;
-    if (!step.is_usable && sent_bundle_of(*chunk.transfer) != nullptr) {
+    if (step.goes_aside) {
+      chunk.payload = Payload::filler;
+      if (has_available_buffer(chunk)) set_aside(step, check.loop, on_change);
+    } else if (!step.is_usable && sent_bundle_of(*chunk.transfer) != nullptr) {
       // The other members may be sound, and the receiver goes on to ask for each alone.
       chunk.payload = Payload::filler;
       chunk.header.code = ErrorCode::invalid_argument;
@@ -99,14 +104,68 @@ void PageChecker::detach(Stream& stream) {
   PageCheck* const check = std::exchange(stream.page_check, nullptr);
   if (check == nullptr) return;
   check->stream = nullptr;
-  const PageCheck::Step& step = check->steps[check->position.exchange(PageCheck::stopped)];
-  check->held = step.chunk->transfer;
-  check->held_member = step.member;
-  ++check->held->users;
-  ++check->held->detached_checks;
+  hold(*check, check->steps[check->position.exchange(PageCheck::stopped)]);
 }
 
-void PageChecker::handle_tick(Visit on_held_up) {
+void PageChecker::hold(PageCheck& check, const PageCheck::Step& step) {
+  check.held = step.chunk->transfer;
+  check.held_member = step.member;
+  ++check.held->users;
+  ++check.held->detached_checks;
+  ++held_;
+}
+
+void PageChecker::let_go(const PageCheck& check, const Visit& on_change) {
+  --held_;
+  --check.held->detached_checks;
+  --check.held->users;
+  on_change(*check.held);
+}
+
+/// Asking what is resident needs the address space, which some faults hold. Starting a thread needs
+/// it too, so several replacements show that these faults do not.
+bool PageChecker::may_set_aside(const Transfer& transfer) const {
+  constexpr std::size_t fewest_held = 8;
+  constexpr std::size_t most_held = 1000;
+  return held_ >= fewest_held && held_ < most_held && !transfer.was_set_aside &&
+         !transfer.operation->is_bundle;
+}
+
+void PageChecker::set_aside(const PageCheck::Step& step, LoopIndex loop, const Visit& on_change) {
+  PageCheck& check = aside_.emplace_back();
+  check.loop = loop;
+  check.steps.push_back({.memory = step.memory});
+  hold(check, step);
+  check.held->was_set_aside = true;
+  on_change(*check.held);
+  ask_for_a_thread(on_change);
+}
+
+/// One at a time, or the copiers' requests would wait behind them all.
+void PageChecker::ask_for_a_thread(const Visit& on_change) {
+  if (aside_.empty() || std::exchange(has_asked_, true)) return;
+  host_.run_aside([this, on_change] { check_aside(on_change); });
+}
+
+/// It takes from both ends in turn, since a fresh buffer is not resident either, and yet is quick.
+/// A bad page is left for the chunk's next check to find.
+void PageChecker::check_aside(const Visit& on_change) {
+  has_asked_ = false;
+  while (!aside_.empty()) {
+    takes_oldest_ = !takes_oldest_;
+    std::list<PageCheck> taken;
+    taken.splice(taken.end(), aside_, takes_oldest_ ? aside_.begin() : std::prev(aside_.end()));
+    const PageCheck& check = taken.front();
+    if (!check.held->ending) {
+      ask_for_a_thread(on_change);
+      host_.unlocked([&] { host_.touch_pages(check.steps.front().memory, access_); });
+    }
+    let_go(check, on_change);
+    host_.wake(check.loop);
+  }
+}
+
+void PageChecker::handle_tick(const Visit& on_held_up) {
   constexpr unsigned most_ticks = 2;  // The first may come at once.
   for (auto next = blocking_.begin(); next != blocking_.end();) {
     PageCheck& check = *next++;

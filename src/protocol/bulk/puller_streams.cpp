@@ -349,7 +349,7 @@ void Puller::close(PullStream& stream) {
     stream.active.unlink();
     stream.spare.unlink();
     source.streams.erase(std::ranges::find(source.streams, &stream));
-    PageChecker::detach(stream);
+    pages_.detach(stream);
     for (Chunk& chunk : stream.chunks) window_.abandon(chunk.flight);
   }
   for (; stream.chunks.size() > stream.chunks_in_use; stream.chunks.pop_back()) {

@@ -34,6 +34,7 @@ struct Transfer {
   std::uint32_t detached_checks = 0;
   BadBuffer bad_buffer = BadBuffer::none;
   bool ending = false;
+  bool was_set_aside = false;  ///< Only once, since its pages may never seem resident.
 
   [[nodiscard]] bool is_available() const {
     return !ending && detached_checks == 0 && bad_buffer == BadBuffer::none;

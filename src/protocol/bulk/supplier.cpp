@@ -353,7 +353,7 @@ void Supplier::close(SupplyStream& stream) {
     stream.waiting_by_urgency.unlink();
     stream.writing.unlink();
     stream.active.unlink();
-    PageChecker::detach(stream);
+    pages_.detach(stream);
     auto& streams = std::exchange(stream.receiver, nullptr)->streams;
     streams.erase(std::ranges::find(streams, &stream));
   }
