@@ -25,7 +25,7 @@ class [[nodiscard]] Pending {
   /// If `post` returns an error, as `send_copy` may, that is the result. If the callback is
   /// destroyed without running, the result is `cancelled`.
   template <std::invocable<Callback> Post>
-  explicit Pending(Post post) {
+  explicit Pending(Post post, detail::Origin origin = {}) : origin_(origin) {
     using Returned = std::invoke_result_t<Post, Callback>;
     Callback callback = Resumer(state_);
     if constexpr (std::same_as<Returned, OperationId>) {
@@ -42,10 +42,16 @@ class [[nodiscard]] Pending {
     Pending dropped(std::move(other));
     std::swap(state_, dropped.state_);
     std::swap(id_, dropped.id_);
+    std::swap(origin_, dropped.origin_);
     return *this;
   }
   ~Pending() {
-    if (state_ && !state_->other_side_came && id_ != OperationId::none) detail::disown(id_);
+    if (!state_ || state_->is_taken) return;
+    if (state_->other_side_came && state_->leave_unheard) {
+      std::exchange(state_->leave_unheard, {})();
+    } else if (id_ != OperationId::none && !(state_->other_side_came && state_->result.ok())) {
+      state_->release_drains = detail::disown(origin_, id_);
+    }
   }
 
   /// For `Channel::cancel`.
@@ -57,6 +63,7 @@ class [[nodiscard]] Pending {
   struct State {
     ~State() {
       if (leave_unheard) leave_unheard();
+      if (release_drains) release_drains(leave_unheard ? Error{} : std::move(result.error));
     }
 
     void finish() {
@@ -65,6 +72,8 @@ class [[nodiscard]] Pending {
 
     Completion result{.error = {ErrorCode::cancelled}, .delivery = Delivery::not_delivered};
     Function<void()> leave_unheard;  ///< Set while `result` is a failure that nobody has taken.
+    Function<void(Error)> release_drains;  ///< Set once the `Pending` is dropped.
+    bool is_taken = false;
     std::coroutine_handle<> waiter;
     /// Of the callback and the suspending coroutine, whichever comes second goes on.
     std::atomic<bool> other_side_came = false;
@@ -104,6 +113,7 @@ class [[nodiscard]] Pending {
     }
     Completion await_resume() const {
       state->leave_unheard = {};
+      state->is_taken = true;
       return std::move(state->result);
     }
 
@@ -112,20 +122,25 @@ class [[nodiscard]] Pending {
 
   std::shared_ptr<State> state_ = std::make_shared<State>();
   OperationId id_ = OperationId::none;
+  detail::Origin origin_;
 };
 
 inline Pending async_send(const Channel& channel, Rank destination, Tag tag, ConstBuffer block,
                           PostOptions options = {}) {
-  return Pending([&](Callback done) {
-    return channel.send(destination, tag, block, std::move(done), options);
-  });
+  return Pending(
+      [&](Callback done) {
+        return channel.send(destination, tag, block, std::move(done), options);
+      },
+      detail::origin_of(channel));
 }
 
 inline Pending async_receive(const Channel& channel, Sources sources, Tag tag, MutableBuffer buffer,
                              PostOptions options = {}) {
-  return Pending([&](Callback done) {
-    return channel.receive(std::move(sources), tag, buffer, std::move(done), options);
-  });
+  return Pending(
+      [&](Callback done) {
+        return channel.receive(std::move(sources), tag, buffer, std::move(done), options);
+      },
+      detail::origin_of(channel));
 }
 
 inline Pending async_barrier(Collectives& group) {

@@ -4,17 +4,15 @@
 
 **Cause.** The refused post took no place on its tag, and the program heard of it only later.
 
-**Fix.** `Gaps` keeps the place, for receives too. The next different post on that tag is preceded
-by a placeholder, which fails its counterpart. A repeat of the post after its callback has started
-takes the gap away, so the documented retry still works.
-Posts that come before that callback are refused too.
+**Fix.** `Refusals` remembers the gap, for receives too. Posts that come before its callback are
+refused as well. After that, only the same post again may follow a lone refusal, and any other
+revokes the channel.
 
-**Test.** `AtTheLimit.ARefusedPost*`.
+**Test.** `AtTheLimit.*`.
 
-**Wrong guesses.** Three simpler designs were weighed and not built. Throwing breaks every program
-that reads `no_room` in its callback. Revoking the channel ends the job. A placeholder at once fails
-the receive that a retry was meant for.
-The first version accepted the posts that came before the callback. No message shifted, but a
-program that was about to retry had its receives failed.
+**Wrong guesses.** The first fix filled gaps with placeholders, and was wrong: see exits-01.
+Throwing would break every program that reads `no_room` in its callback. Revoking at once would fail
+the million operations that were accepted, and every retry. Neither was built.
 
-**Cost.** One atomic load for each post. While a gap is open, posts take a lock.
+**Cost.** One atomic load for each post. While a gap is open, posts take a lock. A program that
+retried several posts on one tag, or with another buffer, now has its channel revoked.

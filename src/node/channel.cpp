@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "bootstrap/notes.hpp"
+#include "landfall/unawaited.hpp"
 #include "landfall/view.hpp"
 #include "node/core.hpp"
 #include "node/exit_turn.hpp"
@@ -203,6 +204,8 @@ std::uint64_t host_of(const Channel& channel) {
 std::shared_ptr<void>& store_state_of(const Channel& channel) {
   return Inside::core_of(channel)->store_state;
 }
+
+Origin origin_of(const Channel& channel) { return {Inside::core_of(channel).get(), channel.id()}; }
 
 Sources members_of(const Channel& channel) { return Inside::core_of(channel)->members(); }
 

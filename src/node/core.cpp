@@ -251,13 +251,15 @@ void Core::refuse(Callback callback, Completion result, ErrorCode code, std::str
                        protocol::Engine& engine) { engine.ledger().note_refusal(cause, is_send); });
   }
   const auto alive = shared_from_this();
+  protocol::Untold untold(loop.unheard_failures(), protocol::make_cause(code, message));
   result.error = {code, std::move(message)};
   result.delivery = Delivery::not_delivered;
   result.ready_at = Clock::now();
-  queue->push(
-      Batch(Job::from([callback = std::move(callback), result = std::move(result)]() mutable {
-        with_one_exit([&] { callback(std::move(result)); });
-      })));
+  queue->push(Batch(Job::from([callback = std::move(callback), result = std::move(result),
+                               untold = std::move(untold)]() mutable {
+    untold = {};
+    with_one_exit([&] { callback(std::move(result)); });
+  })));
 }
 
 Draft Core::allocate(Operation::Kind kind, Callback& callback) {
@@ -277,7 +279,7 @@ Draft Core::allocate(Operation::Kind kind, Callback& callback) {
 bool Core::validate(Draft& operation, bool has_matched) {
   if (std::string fault = fault_in(*operation, size); !fault.empty())
     operation->failure = protocol::make_cause(ErrorCode::invalid_argument, std::move(fault));
-  if (!has_matched) gaps_.note_post(*operation, size);
+  if (!has_matched) refusals_.note_post(*operation, size);
   if (!operation->failure) return true;
   if (operation->kind != Operation::Kind::send && operation->kind != Operation::Kind::receive) {
     refuse(std::move(operation->callback),

@@ -9,9 +9,9 @@
 #include "net/control_loop.hpp"
 #include "node/buffers.hpp"
 #include "node/copy_budget.hpp"
-#include "node/gaps.hpp"
 #include "node/handler_gate.hpp"
 #include "node/observing/observers.hpp"
+#include "node/refusals.hpp"
 #include "node/views/agent.hpp"
 #include "os/thread.hpp"
 
@@ -76,7 +76,7 @@ class Core : public std::enable_shared_from_this<Core> {
  private:
   std::mutex members_mutex_;
   Sources members_ = Sources::any();
-  Gaps gaps_{loop};
+  Refusals refusals_{loop};
   Observers observers_{loop};
   os::Thread thread_;
   std::once_flag joined_;

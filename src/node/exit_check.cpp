@@ -39,6 +39,7 @@ struct Cores {
   const pid_t process = getpid();  ///< A forked child has the list, but none of the threads.
   std::mutex mutex;
   std::vector<Listed> all;
+  FILE* status_stream = nullptr;
   std::array<char, 2> exit_status{};  ///< One byte, and the null that its stream adds.
 };
 
@@ -48,7 +49,8 @@ std::atomic<pid_t> process_that_must_fail = 0;
 /// A handler of `on_exit` cannot be withdrawn, and this library may be unloaded before it runs. So
 /// the handler is libc's own `fputc`, which writes the status to memory that is never freed.
 void ask_for_exit_status(Cores& list) {
-  FILE* const stream = fmemopen(list.exit_status.data(), list.exit_status.size(), "w");
+  FILE* const stream = list.status_stream =
+      fmemopen(list.exit_status.data(), list.exit_status.size(), "w");
   const auto handler = reinterpret_cast<void (*)(int, void*)>(reinterpret_cast<void (*)()>(fputc));
   if (stream == nullptr || setvbuf(stream, nullptr, _IONBF, 0) != 0 ||
       on_exit(handler, stream) != 0)
@@ -188,7 +190,15 @@ bool has_joined() {
 /// This runs after the program's exit handlers and static destructors, any of which may still drain
 /// and close a node, and before the fault handler is removed.
 [[gnu::destructor(102)]] void handle_exit() {
-  if (has_joined()) end_nodes(cores.load()->exit_status.front() != 0);
+  if (!has_joined()) return;
+  // A handler from before `main`, as from a shared library's constructor, runs after this.
+  const auto end_later = [](int status, void*) {
+    end_nodes(static_cast<std::uint8_t>(status) != 0);
+  };
+  if (std::ftell(cores.load()->status_stream) == 0 && is_inside_exit() &&
+      on_exit(end_later, nullptr) == 0)
+    return;
+  end_nodes(cores.load()->exit_status.front() != 0);
 }
 
 /// glibc passes the status to each handler.

@@ -6,20 +6,21 @@
 #include "node/core.hpp"
 #include "node/exit_check.hpp"
 #include "node/exit_turn.hpp"
+#include "node/hold.hpp"
 #include "protocol/base/view_channels.hpp"
 
 namespace landfall::detail {
 namespace {
 
-struct Origin {
+struct Teller {
   std::shared_ptr<protocol::UnheardFailures> unheard;
   ChannelId channel;
 };
 
-thread_local const Origin* origin_of_callback = nullptr;
+thread_local const Teller* origin_of_callback = nullptr;
 
 /// It is out of line, since a scheduler may resume a callback on another thread.
-[[gnu::noinline]] const Origin* exchange_origin(const Origin* origin) {
+[[gnu::noinline]] const Teller* exchange_origin(const Teller* origin) {
   return std::exchange(origin_of_callback, origin);
 }
 
@@ -27,7 +28,7 @@ thread_local const Origin* origin_of_callback = nullptr;
 
 void tell_of_failure(std::shared_ptr<protocol::UnheardFailures> unheard, ChannelId channel,
                      absl::FunctionRef<void()> call_back) {
-  const Origin origin{std::move(unheard), channel};
+  const Teller origin{std::move(unheard), channel};
   with_one_exit([&] {
     exchange_origin(&origin);
     call_back();
@@ -38,7 +39,7 @@ void tell_of_failure(std::shared_ptr<protocol::UnheardFailures> unheard, Channel
 void forget_origin() { exchange_origin(nullptr); }
 
 Function<void()> keep_unheard(const Error& failure) {
-  const Origin* const origin = exchange_origin(nullptr);
+  const Teller* const origin = exchange_origin(nullptr);
   if (origin == nullptr || !origin->unheard || failure.code == ErrorCode::cancelled) return {};
   const protocol::AllocationScope scope(true);
   protocol::CauseRef cause = protocol::make_cause(failure.code, failure.message);
@@ -48,13 +49,21 @@ Function<void()> keep_unheard(const Error& failure) {
   };
 }
 
-void disown(OperationId operation) noexcept try {
+Function<void(Error)> disown(Origin origin, OperationId operation) noexcept try {
+  const auto id = static_cast<std::uint64_t>(operation);
   for (const std::shared_ptr<Core>& core : living_cores()) {
-    core->loop.post_for_next_turn([operation](protocol::Engine& engine) {
-      engine.messaging().disown(static_cast<std::uint64_t>(operation));
-    });
+    if (core.get() == origin.node) {
+      return [hold = Hold(core, {.channel = origin.channel, .disowned = id})](Error error) mutable {
+        hold.end(error.code == ErrorCode::cancelled ? Error{} : std::move(error));
+      };
+    }
+    if (origin.node == nullptr)
+      core->loop.post_for_next_turn(
+          [id](protocol::Engine& engine) { engine.messaging().disown(id); });
   }
-} catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): `keep_unheard` still applies.
+  return {};
+} catch (const std::bad_alloc&) {
+  return {};  // `keep_unheard` still applies.
 }
 
 }  // namespace landfall::detail

@@ -116,6 +116,18 @@ TEST(UnheardFailure, ThatAPendingHoldsGoesToTheNextDrainOnceItIsDropped) {
   EXPECT_FALSE(nodes[0].close());
 }
 
+TEST(UnheardFailure, ThatIsQueuedWhenItsPendingIsDroppedGoesToTheNextDrainOnly) {
+  Nodes nodes(1);
+  for (const bool is_send : {true, false}) {
+    nodes.pool(0).submit([] { std::this_thread::sleep_for(a_while); });
+    std::ignore =
+        is_send ? async_send(nodes[0], 99, tag, {}) : async_receive(nodes[0], 99, tag, {});
+    EXPECT_THAT(drain(nodes[0]), FailedWith(ErrorCode::invalid_argument));
+    EXPECT_THAT(drain(nodes[0]), Succeeded());
+  }
+  EXPECT_FALSE(nodes[0].close());
+}
+
 Detached await_into(Pending pending, Completions done) { done(co_await pending); }
 
 TEST(UnheardFailure, IsNoneThatWasAwaitedOrCancelled) {

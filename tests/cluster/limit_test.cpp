@@ -39,25 +39,27 @@ class AtTheLimit : public testing::Test {
   Node& receiver_ = nodes_[1];
 };
 
-TEST_F(AtTheLimit, ARefusedPostNamesItsPeerAndKeepsItsPlace) {
+TEST_F(AtTheLimit, ARefusedSendNamesItsPeerAndNoOtherTakesItsPlace) {
+  const Transfer first_receive = receive(receiver_, 0, tag, size);
   {
     const FullProcess full;
     const Completion refused = send(sender_, 1, tag, pattern(1)).wait();
     EXPECT_THAT(refused, UndeliveredWith(ErrorCode::no_room));
     EXPECT_EQ(std::pair(refused.peer, refused.tag), std::pair(Rank{1}, tag));
     EXPECT_THAT(refused.error.message, testing::HasSubstr("send to rank 1, tag 7"));
-    EXPECT_THAT(receive(receiver_, Sources::any(), tag + 1, 1).wait(),
-                FailedWith(ErrorCode::no_room));
   }
-  const Transfer second_send = send(sender_, 1, tag, pattern(size, 2));
-  ASSERT_THAT(receive(receiver_, 0, tag, size).wait(), FailedWith(ErrorCode::no_room));
-  EXPECT_TRUE(receive(receiver_, 0, tag, size).holds(size, 2));
+  EXPECT_THAT(send(sender_, 1, tag, pattern(size)).wait(), UndeliveredWith(ErrorCode::revoked));
+  EXPECT_THAT(first_receive.wait().error.message, testing::HasSubstr("order on tag 7"));
+}
 
-  const Transfer second_receive = receive(receiver_, 0, tag + 1, size);
-  ASSERT_THAT(send(sender_, 1, tag + 1, pattern(size, 1)).wait(),
-              UndeliveredWith(ErrorCode::no_room));
-  EXPECT_THAT(send(sender_, 1, tag + 1, pattern(size, 2)).wait(), Succeeded());
-  EXPECT_TRUE(second_receive.holds(size, 2));
+TEST_F(AtTheLimit, ARefusedReceiveLeavesItsMessageToNoOther) {
+  {
+    const FullProcess full;
+    EXPECT_THAT(receive(receiver_, Sources::any(), tag, 1).wait(), FailedWith(ErrorCode::no_room));
+  }
+  const Transfer first_send = send(sender_, 1, tag, pattern(1));
+  EXPECT_THAT(receive(receiver_, 0, tag, size).wait(), FailedWith(ErrorCode::revoked));
+  EXPECT_THAT(first_send.wait(), FailedWith(ErrorCode::revoked));
 }
 
 TEST_F(AtTheLimit, ARefusedPostMayBeMadeAgain) {
@@ -79,8 +81,9 @@ TEST_F(AtTheLimit, ARefusedPostMayBeMadeAgain) {
   EXPECT_TRUE(receive(receiver_, 0, tag, size).holds(size, 2));
 }
 
-TEST_F(AtTheLimit, PostsThatFollowAnUnheardRefusalMayBeMadeAgainInOrder) {
+TEST_F(AtTheLimit, PostsThatFollowAnUnheardRefusalAreRefusedAndEarlierOnesGoOn) {
   const std::array records{pattern(size, 1), pattern(size, 2)};
+  const Transfer earlier = send(sender_, 1, tag, pattern(size));
   const Inbox<bool> may_hear;
   nodes_.pool(0).submit([may_hear] { may_hear.next(); });
   const Completions done;
@@ -90,14 +93,12 @@ TEST_F(AtTheLimit, PostsThatFollowAnUnheardRefusalMayBeMadeAgainInOrder) {
   }
   sender_.send(1, tag, records[1], done);
   may_hear(true);
-  const std::array received{receive(receiver_, 0, tag, size), receive(receiver_, 0, tag, size)};
-  for (const Bytes& record : records) {
+  for (int post = 0; post < 2; ++post)
     ASSERT_THAT(done.next(), UndeliveredWith(ErrorCode::no_room));
-    sender_.send(1, tag, record, {});
-  }
-  EXPECT_TRUE(received[0].holds(size, 1));
-  EXPECT_TRUE(received[1].holds(size, 2));
-  EXPECT_THAT(drain(sender_), Succeeded());
+  EXPECT_TRUE(receive(receiver_, 0, tag, size).holds(size));
+  EXPECT_THAT(earlier.wait(), Succeeded());
+  sender_.send(1, tag, records[1], done);
+  EXPECT_THAT(done.next(), UndeliveredWith(ErrorCode::revoked));
 }
 
 TEST_F(AtTheLimit, OnRoomWaitsForAnOperationToEnd) {

@@ -136,6 +136,12 @@ void Ledger::open(Hold& hold) {
 void Ledger::complete(Hold& hold, const CauseRef& unheard) {
   hold.by_age.unlink();
   if (!unheard || hold.is_reported) return;
+  if (hold.disowned != 0) {
+    const std::uint64_t view = view_of(hold.channel);
+    CauseRef& error = error_of_drain_after(hold.order, view != 0);
+    if (!error && (view == 0 || view >= present_view_)) error = unheard;
+    return;
+  }
   unheard_->add(drains_completed_ + drains_before(hold.order), view_of(hold.channel),
                 [&] { return unheard; });
 }

@@ -22,6 +22,9 @@ struct Hold {
   ChannelId channel = 0;
   /// Of a collective with no callback. It is set once that is bound to fail.
   const std::atomic<bool>* alarm = nullptr;
+  /// The operation of a dropped `Pending`. If that has ended, the hold takes its failure to a
+  /// drain.
+  std::uint64_t disowned = 0;
   bool is_reported = false;
   ListHook by_age{};
 };

@@ -51,7 +51,7 @@ void Deliveries::match(Operation& receive, const Envelope& envelope) {
 
 void Deliveries::fill(Operation& receive, std::span<const std::byte> eager_payload) {
   if (receive.refusal != ErrorCode::ok) {
-    failures_.set_failure(receive, other_end_refused(receive.refusal));
+    failures_.set_failure(receive, other_end_refused());
     receive.bad_buffer = BadBuffer::refused;
     receive.head.reset();
   } else if (!receive.fits()) {

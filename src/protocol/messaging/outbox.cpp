@@ -385,7 +385,7 @@ void Outbox::handle_confirm(Peer& peer, const wire::Frame& frame) {
     count_success(peer.counters(), *send, context_.wall_time());
     decide(*send, nullptr);
   } else if (static_cast<BadBuffer>(frame.extra) == BadBuffer::refused) {
-    decide(*send, other_end_refused(frame.code));
+    decide(*send, other_end_refused());
   } else if (frame.code == ErrorCode::too_large ||
              (frame.code == ErrorCode::invalid_argument &&
               static_cast<BadBuffer>(frame.extra) == BadBuffer::none)) {

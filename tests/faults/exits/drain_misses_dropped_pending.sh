@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # M13: a model-made test of a drain after a dropped Pending: a send to a rank that has left, and a
 # receive that is too small. CONTROL=1: they are posted with no callback.
-# Known issue: drains succeeded after a failed send
 source "$(dirname "$0")/lib.sh"
 build dropped
 job 60 2 ./dropped send

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # F6: a model-made test of a refused receive whose source is then replaced and readmitted.
 # CONTROL=1: that receive is not posted.
-# Known issue: the new session's first receive got B
 source "$(dirname "$0")/lib.sh"
 build gaps
 run log -n 2 --restart -- ./gaps restart
 [ -n "$(value first)" ] || broken "rank 0 did not report"
+! is_revoked_throughout || holds "the channel was revoked, and no receive succeeded"
 [ "$(value first)" = A ] || bug "the new session's first receive got $(value first), and the send of A got $(value sent)"
 holds "the new session's first receive got A"

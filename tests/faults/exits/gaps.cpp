@@ -85,8 +85,10 @@ void restart(const Node& node) {
   may_crash = 1;
   if (!await(30, [] { return is_readmitted.load(); })) return;
   static char letter = '?';
-  block_on_success([&](auto then) { node.receive(1, tag, {&letter, 1}, std::move(then)); });
-  say("first=%c", letter);
+  const Completion done = block_on([&](auto then) {
+    node.receive(1, tag, {&letter, 1}, std::move(then));
+  });
+  done.ok() ? say("first=%c", letter) : say("first=%s", code_of(done));
 }
 
 /// Rank 0 cancels a send and so all later ones on its tag, of which one was refused.
@@ -144,7 +146,8 @@ void fresh(const Node& node) {
   };
   say("refused=%s", code_of(receive_into(buffers[is_control() ? 1 : 0])));
   make_room(node);
-  if (receive_into(buffers[1]).ok()) say("first=%c", buffers[1]);
+  const Completion done = receive_into(buffers[1]);
+  done.ok() ? say("first=%c", buffers[1]) : say("first=%s", code_of(done));
 }
 
 }  // namespace

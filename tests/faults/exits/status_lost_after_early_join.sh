@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # M15: a model-made test of status 3 with a send pending, where a shared library's constructor has
 # joined. CONTROL=1: a constructor of the program has.
-# Known issue: status 3 became 79
 source "$(dirname "$0")/lib.sh"
 if control; then
   build status

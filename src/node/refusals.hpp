@@ -1,0 +1,58 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <tuple>
+
+#include "net/control_loop.hpp"
+
+namespace landfall::detail {
+
+/// Keeps a send or receive that is refused through its callback from shifting later messages. The
+/// program may post on before it hears of such a refusal. Any thread may use this class.
+///
+/// A post that is not valid leaves a placeholder on its tag, which fails whatever it matches.
+///
+/// After one that only lacked room, the next post on its tag may be meant to take its place or to
+/// follow it. That is clear only if it is the very same post again, so any other revokes the
+/// channel.
+class Refusals {
+ public:
+  explicit Refusals(net::ControlLoop& loop) : loop_(loop) {}
+
+  /// Call it before each post, with the `failure` set on one that is refused. It may set that
+  /// itself.
+  void note_post(protocol::Operation& post, Rank job_size) {
+    if (post.failure || has_gaps_.load(std::memory_order_acquire)) [[unlikely]]
+      keep_order(post, job_size);
+  }
+
+ private:
+  using Kind = protocol::Operation::Kind;
+  /// Posts that must keep their order. All receives have the rank 0, since their sources may
+  /// overlap.
+  using Line = std::tuple<ChannelId, Tag, Kind, Rank>;
+  /// A post's only peer, its buffer, its size and its header.
+  using Likeness = std::tuple<std::optional<Rank>, const void*, std::uint64_t, std::uint32_t>;
+  /// What a post that lacked room leaves on its line.
+  struct Gap {
+    std::optional<Likeness> repeat;               ///< Empty if no post may fill it.
+    std::shared_ptr<std::atomic<bool>> is_heard;  ///< Its callback has started, or it has none.
+  };
+
+  void keep_order(protocol::Operation& post, Rank job_size);
+  /// False if the channel must be revoked.
+  bool mind_gaps(protocol::Operation& post);
+  void post_placeholder(const protocol::Operation& refused, Sources peers);
+
+  net::ControlLoop& loop_;
+  std::atomic<bool> has_gaps_ = false;
+  std::mutex mutex_;
+  std::map<Line, Gap> gaps_;
+  std::shared_ptr<void> placeholders_ = std::make_shared<char>();  ///< Each holds a reference.
+};
+
+}  // namespace landfall::detail
