@@ -11,5 +11,9 @@ evicted just after the look can still hold the first thread.
 
 **Test.** `SlowBlock.HoldsUpTheRelaysOfNoOther`.
 
+**Wrong guesses.** At first the owner did not wait for checksums at all. On crowded cores it then
+sent a whole block itself, and `Relays.PassOnNoDamageFromTheirOwnMemory` failed in 1 run of 20. It
+now waits until the block has stood still for half a second.
+
 **Cost.** One `mincore` for each chunk of the program's memory that is summed, off the control
 thread.

@@ -50,7 +50,7 @@ std::shared_ptr<Service> Service::of(const Channel& channel) {
   if (!state) state = std::make_shared<Services>();
   auto& services = *static_cast<Services*>(state.get());
   if (auto service = services.by_channel[channel.id()].lock()) return service;
-  // Even a weak pointer keeps the memory of a service, and each view has channels of its own.
+  // Each view has channels of its own.
   std::erase_if(services.by_channel, [](const auto& entry) { return entry.second.expired(); });
 
   std::shared_ptr<SideThread> side_thread = services.side_thread.lock();
@@ -60,7 +60,8 @@ std::shared_ptr<Service> Service::of(const Channel& channel) {
     throw Exception(ErrorCode::no_room,
                     fmt::format("cannot start the store's thread: {}", error.what()));
   }
-  auto service = std::make_shared<Service>(channel, std::move(side_thread));
+  // With `make_shared`, the weak pointers of its timers would keep its memory.
+  std::shared_ptr<Service> service = std::make_unique<Service>(channel, std::move(side_thread));
   service->subscribe();
   services.by_channel[channel.id()] = service;
   return service;

@@ -123,6 +123,7 @@ TEST(Swarm, HasATransferUnderWayWhileAnyMemberWantsAChunk) {
     store::Swarm swarm(0, bytes, /*is_cached=*/false);
     for (unsigned chunk = 0; seed < 900 && chunk < store::chunk_count(bytes, false); ++chunk)
       swarm.note_checksum(chunk);
+    if (seed >= 900) swarm.write_off_transfers();  // As the owner does after half a second.
     std::vector<store::Swarm::Transfer> under_way;
     for (Rank to_join = 1 + random() % 40; to_join > 0 || swarm.size() > 0;) {
       if (to_join > 0 && (under_way.empty() || random() % 2 == 0)) {

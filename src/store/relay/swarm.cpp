@@ -73,6 +73,7 @@ std::optional<Rank> Swarm::end_transfer(Rank receiver, unsigned chunk, bool has_
 }
 
 void Swarm::write_off_transfers() {
+  has_stalled_ = true;
   for (Member& member : members_) {
     for (Transfer& transfer : member.incoming) write_off(transfer);
     recount_supply(member);
@@ -97,7 +98,8 @@ std::vector<Swarm::Transfer> Swarm::plan(bool owner_has_other_work) {
   const bool may_repeat = (!owner_has_other_work && !has_sent_enough) || transfers_ == 0;
   const Repeats preferred = may_repeat ? Repeats::unless_nearby : Repeats::none;
   while (owners_uploads_ < window_ && plan_one_from_owner(preferred)) ++owners_uploads_;
-  if (transfers_ == 0 && plan_one_from_owner(Repeats::any)) ++owners_uploads_;
+  const bool is_idle = transfers_ == 0 && (checksummed_ == all_ || has_stalled_);
+  if (is_idle && plan_one_from_owner(Repeats::any)) ++owners_uploads_;
   return std::exchange(planned_, {});
 }
 

@@ -105,6 +105,7 @@ class Swarm {
   unsigned transfers_ = 0;  ///< Under way, and not written off.
   /// Only pairs that include one of these can have become possible since the last plan.
   std::vector<Rank> changed_;
+  bool has_stalled_ = false;  ///< Then checksums that are due no longer count as under way.
   bool has_all_changed_ = false;
   std::vector<Transfer> planned_;
 };
