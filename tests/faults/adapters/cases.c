@@ -23,10 +23,17 @@ static void put(long value, int peer, starpu_mpi_tag_t tag, MPI_Comm comm) {
   starpu_mpi_send(handle, peer, tag, comm);
   starpu_data_unregister(handle);
 }
+static void set(void* flag) { __atomic_store_n((int*)flag, 1, __ATOMIC_SEQ_CST); }
 static long get(int peer, starpu_mpi_tag_t tag, MPI_Comm comm) {
   long value = -1;
   starpu_data_handle_t handle = handle_of(&value);
-  starpu_mpi_recv(handle, peer, tag, comm, MPI_STATUS_IGNORE);
+  if (getenv("SLEEPS")) {
+    int is_done = 0;
+    starpu_mpi_irecv_detached(handle, peer, tag, comm, set, &is_done);
+    while (!__atomic_load_n(&is_done, __ATOMIC_SEQ_CST)) usleep(1000);
+  } else {
+    starpu_mpi_recv(handle, peer, tag, comm, MPI_STATUS_IGNORE);
+  }
   starpu_data_unregister(handle);
   return value;
 }
@@ -236,6 +243,20 @@ static void packed_sends(void) {
   starpu_mpi_shutdown();
 }
 
+// More blocking sends than the budget holds come before the message that rank 1 wants first.
+static void full_budget(void) {
+  start(WORLD);
+  starpu_data_handle_t tile = tile_of(1);
+  if (rank == 1) expect(get(0, 2, WORLD), 77, "the last message");
+  for (int left = control ? 8 : 80; left > 0; --left) {
+    if (rank == 0) starpu_mpi_send(tile, 1, 1, WORLD);
+    if (rank == 1) starpu_mpi_recv(tile, 0, 1, WORLD, MPI_STATUS_IGNORE);
+  }
+  if (rank == 0) put(77, 1, 2, WORLD);
+  starpu_data_unregister(tile);
+  starpu_mpi_shutdown();
+}
+
 static long completed;
 static void note(void* digit) { completed = 10 * completed + (long)digit; }
 
@@ -310,12 +331,14 @@ int main(int argc, char** argv) {
       CASE(packed_sends),
       CASE(callback_order),
       CASE(many_readers),
+      CASE(full_budget),
   };
   int provided;
   alarm(100);
   setvbuf(stdout, NULL, _IOLBF, 0);
   control = getenv("CONTROL") && atoi(getenv("CONTROL"));
-  MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &provided);
+  MPI_Init_thread(&argc, &argv, getenv("SERIALIZED") ? MPI_THREAD_SERIALIZED : MPI_THREAD_MULTIPLE,
+                  &provided);
   MPI_Comm_rank(WORLD, &rank);
   MPI_Comm_size(WORLD, &size);
   for (size_t i = 0; i < sizeof cases / sizeof *cases; ++i) {
