@@ -65,14 +65,20 @@ std::vector<Entry> Folder::list() const {
 
 Survey Folder::survey(Errand& errand) const {
   // A listing may miss an entry that is being renamed, and a seal may go before it has been read.
-  constexpr int most_tries = 1000;
+  constexpr int most_tries = 100;
+  std::error_code ignored;
+  const auto changed_at = fs::last_write_time(path_, ignored);
   std::vector<Entry> entries = list();
-  for (int tries = 0; tries < most_tries; ++tries) {
+  for (int tries = 0, repeats = 0; tries < most_tries; ++tries) {
     Survey survey;
     const Error error = error_of([&] { survey = examine_all(entries, errand); });
     errand.reach(path_);
     const std::vector<Entry> before = std::exchange(entries, list());
-    if (before != entries) continue;
+    repeats = before == entries ? repeats + 1 : 0;
+    // Slow listings may well miss a run's checkpoints twice, if it saves faster than they go.
+    const bool may_have_missed =
+        survey.newest.number == 0 && fs::last_write_time(path_, ignored) != changed_at;
+    if (repeats < (may_have_missed ? 30 : 1)) continue;
     throw_if(error);
     return survey;
   }

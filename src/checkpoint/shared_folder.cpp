@@ -132,7 +132,8 @@ Survey SharedFolder::locate(Group& group) {
   withdraw_interrupted(group);
   Survey found = survey_on_all(group);
   group.together([&] {
-    const bool is_successors = has_saved_ && found.label.sequence > 0 && !is_own(found, group);
+    const bool has_chosen = has_saved_ || (has_tried_to_save_ && found.newest != base_);
+    const bool is_successors = has_chosen && found.label.sequence > 0 && !is_own(found, group);
     if (is_successors || found.fault == Survey::Fault::other_subject) fail_as_overtaken(found);
     // Numbers begin again after `finish`, so they cannot say which of the two is the later.
     if (found.rival.number > 0 && !is_own(found, group)) {
@@ -245,6 +246,7 @@ std::uint64_t SharedFolder::claim(Group& group, const Label& label, bool is_last
 }
 
 Label SharedFolder::write(Group& group, Label label, Share share, bool is_last_sound) {
+  has_tried_to_save_ = true;
   interrupted_ = label.nonce;
   try {
     label.sequence = claim(group, label, is_last_sound) + 1;

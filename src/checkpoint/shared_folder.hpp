@@ -80,6 +80,7 @@ class SharedFolder {
   Entry draft_{};                  ///< The last that this process has made.
   std::vector<Entry> previous_;    ///< What the leader left standing before it wrote.
   std::uint64_t interrupted_ = 0;  ///< The nonce of a save that has begun and not succeeded.
+  bool has_tried_to_save_ = false;
   bool has_saved_ = false;
   bool has_flushed_parents_ = false;
   bool has_told_of_fresh_start_ = false;

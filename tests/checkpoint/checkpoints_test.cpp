@@ -306,6 +306,15 @@ TEST_P(Anywhere, ALaterViewHearsThatTheWorkIsFinished) {
   EXPECT_TRUE(!GetParam() || attempts() == 0);
 }
 
+TEST_P(Anywhere, AMemberThatHasMissedTheFinalCommitLearnsOfItFromTheLog) {
+  job_.start_and_save(10);
+  EXPECT_THAT(
+      job_.errors_of([&](Rank rank, auto done) { job_.views[rank].commit({final_commit}, done); }),
+      all_succeed());
+  job_.expect_to_resume_from(0);
+  EXPECT_EQ(job_.state, Restored::State::finished);
+}
+
 TEST_P(Anywhere, DestroyingOneMemberEndsAPendingSave) {
   job_.start_and_save(10);
   const Inbox<Completion> saves;

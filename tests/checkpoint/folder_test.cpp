@@ -81,6 +81,8 @@ TEST_F(InAFolder, OnlyTheFirstOfTwoRunsToSaveGoesOn) {
     for (const std::uint64_t next : {11, 12})
       EXPECT_THAT(first.save(step + next), all_refuse("another run has taken over"));
     EXPECT_THAT(first.finish(), all_refuse("another run has taken over"));
+    first.next_view();
+    EXPECT_THAT(first.restore(), all_refuse("another run has taken over"));
     second.expect_to_resume_from(step + 10);
     EXPECT_THAT(second.save(step + 20), all_succeed());
   }
@@ -139,6 +141,22 @@ TEST_F(InAFolder, ARunThatOnlyRestoresFollowsOneThatSavesMeanwhile) {
   });
   Job(3, options_).expect_to_resume_from(20);
   EXPECT_THAT(saver.save(30), all_succeed());
+}
+
+TEST_F(InAFolder, ListingsThatMissTheCheckpointOfAChangingFolderAreRepeated) {
+  Job(2, options_).start_and_save(10);
+  const fs::path entry = file("").parent_path();
+  const fs::path hidden = folder_.path() / "hidden";
+  fs::rename(entry, hidden);
+  int listings = 0;
+  const FileHook hook(options_.folder, [&](const std::string& operation) {
+    if (!operation.starts_with("list")) return 0;
+    fs::last_write_time(options_.folder,
+                        fs::file_time_type::clock::now() + std::chrono::seconds(++listings));
+    if (listings == 6) fs::rename(hidden, entry);
+    return 0;
+  });
+  Job(1, options_).expect_to_resume_from(10);
 }
 
 TEST_F(InAFolder, AMissingOrDamagedSealIsNamedAndTheJobMayStartAgain) {

@@ -7,7 +7,7 @@ build saver
 build_disk_fault
 mkdir -m 700 job shared && touch hold.5
 export LANDFALL_PEER_TIMEOUT=2
-fault 0 stop clean 1
+fault 0 stop clean 21
 landfall keeper job >keeper.log 2>&1 &
 expect keeper.log LANDFALL_KEEPER
 for rank in 0 1 2; do
@@ -18,6 +18,7 @@ done
 expect rank0.log 'waits before 5'
 touch armed && rm hold.5
 within 20 test -e armed.fired || broken "rank 0 was not paused"
+[[ -n $(compgen -G 'shared/run/checkpoint-5-*') ]] || broken "rank 0 was paused before it had saved step 5"
 expect rank1.log ': finished' 40
 within 20 gone "${ranks[1]}" && within 20 gone "${ranks[2]}" || broken "the first job did not end"
 control && { kill -KILL "${ranks[0]}"; wait "${ranks[0]}"; } 2>/dev/null
