@@ -333,6 +333,9 @@ TEST_F(InAFolder, ASealThatIsMissingFromTheLastReleasesFolderIsNamed) {
   fs::copy(RELEASED_FILES "/release-0.4/no-subject", options_.folder, fs::copy_options::recursive);
   fs::remove(file("sealed"));
   EXPECT_THAT(Job(2, options_).restore(), all_refuse("sealed is missing"));
+  // That release's `finish`, if it was killed, leaves just what an incomplete copy has.
+  EXPECT_THAT(Job(2, CheckpointOptions{RELEASED_FILES "/release-0.4/killed-in-finish"}).restore(),
+              all_refuse("or remove its folder"));
 }
 
 }  // namespace
