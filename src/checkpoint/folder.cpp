@@ -65,11 +65,11 @@ std::vector<Entry> Folder::list() const {
 
 Survey Folder::survey(Errand& errand) const {
   // A listing may miss an entry that is being renamed, and a seal may go before it has been read.
-  constexpr int most_tries = 100;
+  constexpr int most_changes = 30;
   std::error_code ignored;
   const auto changed_at = fs::last_write_time(path_, ignored);
   std::vector<Entry> entries = list();
-  for (int tries = 0, repeats = 0; tries < most_tries; ++tries) {
+  for (int changes = 0, repeats = 0; changes < most_changes; changes += repeats == 0 ? 1 : 0) {
     Survey survey;
     const Error error = error_of([&] { survey = examine_all(entries, errand); });
     errand.reach(path_);
