@@ -10,3 +10,7 @@
 **Test.** `ALeftoverThatLeavesNoRoomForADraftIsRemoved`.
 
 **Cost.** None for a healthy job.
+
+The find's script then still failed in 9 runs of 10, after some saves had succeeded. Nothing had
+leaked: the folder held one checkpoint, and the 7,816 KiB that were free are exactly the size of the
+next. So the script now adds 256 KiB to the leftover, and still fills the disk.

@@ -15,6 +15,8 @@ touch armed && rm hold.2
 within 10 test -e armed.fired || broken "the save was not stopped"
 sleep 0.5
 kill_job "$job"
+# With not one block to spare, ext4 refuses some saves, so the leftover is made a little larger.
+head -c 256K /dev/zero >>"$(echo shared/run/checkpoint-0-*/part-0)"
 head -c 16K /dev/zero >shared/spare && sync -f shared
 cat /dev/zero >shared/output 2>/dev/null
 sync -f shared
