@@ -4,8 +4,7 @@
 
 **Cause.** All asks and grants were sent at once, on one tag.
 
-**Fix.** Beyond 512 unconfirmed, they wait in the store by priority. A grant for a key that was
-published after its ask has priority 0.
+**Fix.** Beyond 512 unconfirmed, they wait in the store by priority.
 
 **Test.** `DeepStore.AnUrgentGetPassesThousandsOfSmallOnes`.
 

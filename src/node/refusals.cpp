@@ -1,5 +1,6 @@
 #include "node/refusals.hpp"
 
+#include <absl/hash/hash.h>
 #include <fmt/format.h>
 
 namespace landfall::detail {
@@ -16,9 +17,20 @@ Sources within_job(const Sources& peers, Rank job_size) {
   return Sources::of({ranks.begin(), std::ranges::lower_bound(ranks, job_size)});
 }
 
-const void* start_of_buffer(const Operation& post) {
-  if (post.runs) return post.runs->first_piece().data();
-  return post.pieces.empty() ? nullptr : post.pieces.front().data();
+/// Empty for a copy, or a post whose buffer follows, which nothing tells from the next.
+std::optional<std::size_t> likeness_of(const Operation& post) {
+  if (post.awaits_buffer || post.account) return std::nullopt;
+  std::size_t hash = absl::HashOf(post.header, post.sources.ranks().size());
+  for (const Rank rank : post.sources.ranks()) hash = absl::HashOf(hash, rank);
+  const auto add = [&](std::span<const std::byte> piece) {
+    hash = absl::HashOf(hash, piece.data(), piece.size());
+  };
+  if (post.runs) {
+    post.runs->for_each_slice(0, post.capacity, add);
+  } else {
+    std::ranges::for_each(post.pieces, add);
+  }
+  return hash;
 }
 
 }  // namespace
@@ -53,8 +65,6 @@ void Refusals::keep_order(Operation& post, Rank job_size) {
 
 bool Refusals::mind_gaps(Operation& post) {
   const Line line{post.channel, post.tag, post.kind, post.kind == Kind::send ? post.peer() : 0};
-  const Likeness likeness{post.names_one_peer() ? std::optional(post.peer()) : std::nullopt,
-                          start_of_buffer(post), post.capacity, post.header};
   const std::lock_guard lock(mutex_);
   const auto found = gaps_.find(line);
   if (found != gaps_.end() && !*found->second.is_heard) {
@@ -66,12 +76,13 @@ bool Refusals::mind_gaps(Operation& post) {
     found->second.repeat.reset();
     return true;
   }
-  if (found != gaps_.end() && found->second.repeat != likeness) return false;
+  if (found != gaps_.end() && (!found->second.repeat || found->second.repeat != likeness_of(post)))
+    return false;
   if (post.failure && post.failure->code == ErrorCode::no_room) {
     if (gaps_.size() >= most_places) return false;
     Gap gap{.repeat = {}, .is_heard = std::make_shared<std::atomic<bool>>(!post.callback)};
     if (post.callback) {
-      gap.repeat = likeness;
+      gap.repeat = likeness_of(post);
       post.callback = [is_heard = gap.is_heard,
                        callback = std::move(post.callback)](Completion done) mutable {
         *is_heard = true;

@@ -35,8 +35,8 @@ class Refusals {
   /// Posts that must keep their order. All receives have the rank 0, since their sources may
   /// overlap.
   using Line = std::tuple<ChannelId, Tag, Kind, Rank>;
-  /// A post's only peer, its buffer, its size and its header.
-  using Likeness = std::tuple<std::optional<Rank>, const void*, std::uint64_t, std::uint32_t>;
+  /// A hash of a post's peers, its header and every piece of its buffer.
+  using Likeness = std::size_t;
   /// What a post that lacked room leaves on its line.
   struct Gap {
     std::optional<Likeness> repeat;               ///< Empty if no post may fill it.

@@ -6,8 +6,9 @@ void Directory::publish(BlockKey key, std::uint64_t version, Pinned block) {
   versions_.emplace(key, version);
   uploads_.offer(version, std::move(block));
   for (auto next = waiting_.lower_bound({key, 0, 0});
-       next != waiting_.end() && std::get<0>(*next) == key; next = waiting_.erase(next)) {
-    grant(std::get<1>(*next), {.id = std::get<2>(*next), .key = key}, version);
+       next != waiting_.end() && std::get<0>(next->first) == key; next = waiting_.erase(next)) {
+    grant(std::get<1>(next->first),
+          {.id = std::get<2>(next->first), .key = key, .priority = next->second}, version);
   }
   const std::uint64_t bucket = bucket_of(key);
   for (auto next = overflow_.begin(); next != overflow_.end();) {
@@ -30,7 +31,7 @@ void Directory::handle(Rank source, const Ask& ask) {
   if (const auto found = versions_.find(ask.key); found != versions_.end()) {
     grant(source, ask, found->second);
   } else if (waiting_.size() < max_waiting_) {
-    waiting_.insert({ask.key, source, ask.id});
+    waiting_.try_emplace({ask.key, source, ask.id}, ask.priority);
   } else {
     overflow_[source].set(bucket_of(ask.key));
   }

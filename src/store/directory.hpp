@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <bitset>
@@ -38,7 +38,7 @@ class Directory {
   Uploads& uploads_;
   absl::flat_hash_map<BlockKey, std::uint64_t> versions_;
   /// The asks for keys that are not published, with their ranks and ids.
-  absl::btree_set<std::tuple<BlockKey, Rank, std::uint64_t>> waiting_;
+  absl::btree_map<std::tuple<BlockKey, Rank, std::uint64_t>, std::int32_t> waiting_;
   std::uint32_t max_waiting_ = StoreOptions().waiting_gets;
   /// Of the asks that found no room there, only the buckets of their keys are kept: 1 KiB a rank.
   std::map<Rank, std::bitset<1U << bucket_bits>> overflow_;

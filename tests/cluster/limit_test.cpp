@@ -62,6 +62,21 @@ TEST_F(AtTheLimit, ARefusedReceiveLeavesItsMessageToNoOther) {
   EXPECT_THAT(first_send.wait(), FailedWith(ErrorCode::revoked));
 }
 
+TEST_F(AtTheLimit, APostThatOnlyResemblesTheRefusedOneIsNoRepeat) {
+  const std::array blocks{pattern(size), pattern(size, 1), pattern(size, 2)};
+  const auto post_both = [&](const Bytes& block, ErrorCode code) {
+    const Completions done;
+    sender_.send_gather(1, tag, std::array<ConstBuffer, 2>{blocks[0], block}, done);
+    sender_.channel(1).send(1, tag, {}, done, {.buffer_follows = true});
+    for (int post = 0; post < 2; ++post) EXPECT_THAT(done.next(), FailedWith(code));
+  };
+  {
+    const FullProcess full;
+    post_both(blocks[1], ErrorCode::no_room);
+  }
+  post_both(blocks[2], ErrorCode::revoked);
+}
+
 TEST_F(AtTheLimit, ARefusedPostMayBeMadeAgain) {
   const Bytes record = pattern(size);
   Bytes buffer(size);

@@ -35,15 +35,27 @@ void Downloads::join(Download& download) {
                                            download.is_cached ? 1U : 0U});
 }
 
-/// One that is more urgent than some that have joined does not wait for them, up to twice the
-/// limit.
-void Downloads::advance_line(Rank owner) {
-  auto& [joined, waiting] = lines_[owner];
-  while (!waiting.empty() && joined.size() < 2 * most_joined &&
-         (joined.size() < most_joined ||
-          waiting.begin()->first.first < joined.rbegin()->first.first)) {
-    join(downloads_.at(joined.insert(waiting.extract(waiting.begin())).position->second));
-  }
+/// A fetch waits only for those that are at least as urgent.
+void Downloads::advance_line(Rank owner, bool admits_all) {
+  Line& line = lines_[owner];
+  const auto has_room = [&] {
+    return line.joined.size() < most_joined ||
+           line.waiting.begin()->first.first <
+               std::next(line.joined.begin(), most_joined - 1)->first.first;
+  };
+  constexpr std::size_t most_in_a_step = 1000;
+  for (std::size_t n = 0;
+       !line.waiting.empty() && ((admits_all && n < most_in_a_step) || has_room()); ++n)
+    join(downloads_.at(
+        line.joined.insert(line.waiting.extract(line.waiting.begin())).position->second));
+  if (admits_all && !line.waiting.empty())
+    return host_.after({}, [this, owner] { advance_line(owner, /*admits_all=*/true); });
+  if (line.waiting.empty() || std::exchange(line.is_watched, true)) return;
+  // If none ends, their pages may be slow to come, which must hold up no other block.
+  host_.after(relay_timeout, [this, owner, ended = line.ended] {
+    lines_[owner].is_watched = false;
+    advance_line(owner, /*admits_all=*/lines_[owner].ended == ended);
+  });
 }
 
 bool Downloads::leave_line(const Download& download) {
@@ -51,6 +63,7 @@ bool Downloads::leave_line(const Download& download) {
   Line& line = lines_[download.edition.owner];
   if (line.waiting.erase(download.place()) > 0) return false;
   if (line.joined.erase(download.place()) == 0) return false;
+  ++line.ended;
   advance_line(download.edition.owner);
   return true;
 }

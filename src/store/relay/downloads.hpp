@@ -52,6 +52,8 @@ class Downloads {
   struct Line {
     std::map<Place, Edition> joined;
     std::map<Place, Edition> waiting;
+    std::uint64_t ended = 0;
+    bool is_watched = false;
   };
   struct Download : Request {
     std::uint64_t id = 0;
@@ -71,7 +73,7 @@ class Downloads {
   /// Null unless that very fetch is under way.
   Download* find(const FetchName& fetch);
   void join(Download& download);
-  void advance_line(Rank owner);
+  void advance_line(Rank owner, bool admits_all = false);
   /// Returns whether the owner had been told of it.
   bool leave_line(const Download& download);
   void watch_relay(OperationId receive, std::weak_ptr<const Pull> pending);
