@@ -44,3 +44,10 @@ an operator for that one case.
 - Once ranks remembered the keeper's address, a second keeper on the folder got no pledges, yet the
   folder sent replacements to it. A random run with three keepers showed that. The keeper that the
   ranks follow now writes its address again.
+
+## Two fixes that were proposed, and are unsafe
+
+- To let the keeper's host go on alone once the others refuse calls. A firewall that rejects that
+  host's packets looks the same, and the others may then go on with a new keeper.
+- To let `--dead` for one rank combine with leaving out the old keeper's host. That host may have gone
+  on with the dead rank, as `Keepers.DoNotTakeADeadRankForProofThatTheOldKeepersHostWasAlone` shows.

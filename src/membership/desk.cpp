@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "bootstrap/join/joiner.hpp"
 #include "membership/request.hpp"
 
 namespace landfall::membership {
@@ -176,10 +175,7 @@ void Desk::take_offer(std::uint64_t index, const Entry& entry, Clock::time_point
     Seat* const seat = seat_for(run);
     if (seat == nullptr) return settings_.is_launchers;
     if (entry.kind == Entry::Kind::replace && seat->arbiter.shuns(entry.members[0])) return false;
-    const bool has_waited =
-        now - serves_since_.value_or(now) >
-        idle_report_period(seat->arbiter.job().size()) + bootstrap::call_timeout;
-    return watching(seat->mandate, [&] { return seat->mandate.admit(entry, has_waited, now); });
+    return watching(seat->mandate, [&] { return seat->mandate.admit(entry, now); });
   };
   if (std::ranges::all_of(runs, is_admitted)) store(entry);
 }
@@ -203,7 +199,6 @@ void Desk::note_death(const wire::Member& process, bool is_operators_word) {
 
 void Desk::decide(Clock::time_point now) {
   log_.refresh();
-  if (!serves_since_ && log_.length() > 0) serves_since_ = now;
   const Clock::duration wait = std::max<Clock::duration>(
       settings_.replacement_time, now < has_spares_until_ ? time_for_a_spare : 0s);
   // Entries reach only the newest job of a run, so an older one's arbiter would repeat them for

@@ -79,7 +79,6 @@ class Desk {
   Log log_;
   std::uint64_t identity_;
   DeskSettings settings_;
-  std::optional<Clock::time_point> serves_since_;
   Clock::time_point has_spares_until_{};
   std::uint64_t turns_of_events_ = 0;
   std::map<wire::Run, Seat> seats_;

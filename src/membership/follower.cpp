@@ -48,7 +48,11 @@ bool Follower::pledge(std::uint64_t keeper, const wire::KeepersWord& word) {
   if (word.term < word_.term + (keeper == keeper_ ? 0 : 1)) return false;
   owes_a_report_ = word.term != word_.term;
   // That keeper may add to the log, unknown to this rank, so no later one can inherit the same.
-  if (std::exchange(keeper_, keeper) != keeper) legacy_ = std::exchange(next_legacy_, {});
+  if (std::exchange(keeper_, keeper) != keeper) {
+    legacy_ = std::exchange(next_legacy_, {});
+    // One that has been passed on keeps the term of the keeper that left it.
+    if (legacy_.term == 0) legacy_.term = word_.term;
+  }
   next_legacy_.spared_host = word.spared_host;
   word_ = word;
   return true;

@@ -82,7 +82,10 @@ void KeeperLine::read_folder() {
 }
 
 bootstrap::Endpoints KeeperLine::resolve() {
-  if (std::exchange(must_look_, true) && !job_dir_.empty()) read_folder();
+  const bool must_look = std::exchange(must_look_, true);
+  // Another keeper may run at another address, and would answer sooner than a relay to this one.
+  if (!must_look && wants_a_quiet_line_ && tried_first_ == sure_at_) return {sure_at_};
+  if (must_look && !job_dir_.empty()) read_folder();
   const auto deadline = Clock::now() + timeout_;
   bootstrap::Endpoints endpoints;
   std::string problem;

@@ -27,7 +27,9 @@ bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire:
     pledges_.clear();
   }
   if (report.keeper != identity_ || report.term != term_) return false;
-  pledges_[sender.life] = {length, now, report.legacy};
+  // One that has made this keeper sure before says nothing of the keepers since.
+  const bool is_used_up = report.legacy.term < sure_term_;
+  pledges_[sender.life] = {length, now, is_used_up ? wire::Legacy{} : report.legacy};
   for (const Rank rank : report.closed) {
     if (job_.is_held_since(rank, report.changes)) closed_.insert(job_.roster()[rank].life);
   }
@@ -62,8 +64,11 @@ bool Mandate::is_dead(const wire::Member& process) const {
          declared_dead_.contains(life) || (refused_.contains(life) && given_up_.contains(life));
 }
 
+/// Of a rank that reports, and whose last call has timed out.
+Clock::duration Mandate::longest_silence() const { return idle_report_period(job_.size()) + 3s; }
+
 bool Mandate::is_heard(const wire::Member& anchor, Clock::time_point now) const {
-  const Clock::time_point due = now - idle_report_period(job_.size()) - 3s;
+  const Clock::time_point due = now - longest_silence();
   if (!job_.holds(anchor) || is_dead(anchor)) return false;
   if (const auto pledge = pledges_.find(anchor.life); pledge != pledges_.end())
     return pledge->second.heard_at > due;
@@ -139,12 +144,10 @@ void Mandate::count_pledges() {
   }
   awaits_a_member_ = std::ranges::any_of(missing, std::bind_front(&Job::is_in_view, &job_));
   const auto is_excused = [this](const auto& each) { return declared_dead_.contains(each.life); };
-  // A legacy may be left over from this keeper's own first term, and says nothing of later ones.
-  is_sure_ =
-      std::ranges::all_of(missing, is_excused) ||
-      (!was_sure_ && (has_witnesses(pledged, missing) || were_left_behind(pledged, missing)));
+  is_sure_ = std::ranges::all_of(missing, is_excused) || has_witnesses(pledged, missing) ||
+             were_left_behind(pledged, missing);
   if (!is_sure_) return;
-  was_sure_ = true;
+  sure_term_ = term_;
   choose_anchors();
 }
 
@@ -198,7 +201,20 @@ std::optional<Entry> Mandate::permit(std::optional<Entry> decision, Clock::time_
   return std::nullopt;
 }
 
-bool Mandate::admit(const Entry& entry, bool has_waited, Clock::time_point now) {
+/// Ranks that use no views never pledge, and their fences alone keep an old process out. But the
+/// log may be a copy from before the first view. A rank that has had one would soon report that,
+/// once calls get through to its host.
+bool Mandate::has_had_no_views(Clock::time_point now) {
+  const auto is_in_reach = [this](const wire::Member& holder) {
+    return is_dead(holder) || refused_.contains(holder.life) ||
+           answered_at_.contains(holder.life) || pledges_.contains(holder.life);
+  };
+  if (origin_ != Origin::storage || term_ > 1) return false;
+  if (!all_reached_at_ && std::ranges::all_of(job_.holders(), is_in_reach)) all_reached_at_ = now;
+  return now - all_reached_at_.value_or(now) > longest_silence();
+}
+
+bool Mandate::admit(const Entry& entry, Clock::time_point now) {
   if (origin_ == Origin::launcher) return true;
   std::set<std::uint64_t> going;
   for (const wire::Member& member : entry.members) {
@@ -209,11 +225,7 @@ bool Mandate::admit(const Entry& entry, bool has_waited, Clock::time_point now) 
   given_up_.insert(going.begin(), going.end());
   review();
 
-  // Ranks that use no views never pledge. Their fences alone keep an old process out.
-  if (job_.view().number == 0 &&
-      (is_sure_ || (has_waited && origin_ == Origin::storage && term_ == 1))) {
-    return true;
-  }
+  if (job_.view().number == 0 && (is_sure_ || has_had_no_views(now))) return true;
   const auto stays = [&](const wire::Member& anchor) {
     return !going.contains(anchor.life) && is_heard(anchor, now);
   };

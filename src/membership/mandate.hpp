@@ -47,14 +47,13 @@ class Mandate {
 
   /// What may be entered of the arbiter's decision.
   std::optional<Entry> permit(std::optional<Entry> decision, Clock::time_point now);
-  /// Whether another writer's entry may be added. `has_waited` says that the keeper has served for
-  /// so long that it would have heard from ranks that use views.
-  bool admit(const Entry& entry, bool has_waited, Clock::time_point now);
+  /// Whether another writer's entry may be added.
+  bool admit(const Entry& entry, Clock::time_point now);
   /// Processes whose answer or refusal could end a wait.
   [[nodiscard]] std::vector<wire::Member> doubts(Clock::time_point now) const;
 
   [[nodiscard]] bool is_sure() const { return is_sure_; }
-  [[nodiscard]] bool was_sure() const { return was_sure_; }
+  [[nodiscard]] bool was_sure() const { return sure_term_ > 0; }
   /// Whether it is sure, and an anchor still reports to it.
   [[nodiscard]] bool is_followed(Clock::time_point now) const;
   /// Whether ranks that have not asked may be told whom the log has ended.
@@ -76,6 +75,8 @@ class Mandate {
   [[nodiscard]] bool spans_two_other_hosts() const;
   [[nodiscard]] bool has_witnesses(const Roster& pledged, const Roster& missing) const;
   [[nodiscard]] bool were_left_behind(const Roster& pledged, const Roster& missing) const;
+  [[nodiscard]] Clock::duration longest_silence() const;
+  bool has_had_no_views(Clock::time_point now);
   void count_pledges();
   void choose_anchors();
   void settle();
@@ -86,7 +87,7 @@ class Mandate {
   OwnHost is_own_;
   std::uint64_t term_ = 1;
   bool is_sure_;
-  bool was_sure_ = is_sure_;
+  std::uint64_t sure_term_ = is_sure_ ? 1 : 0;  ///< The last in which it was.
   bool awaits_a_member_ = false;  ///< And not only processes that have yet to ask for a view.
   bool is_held_back_ = false;
   std::uint64_t settled_ = 0;
@@ -96,6 +97,7 @@ class Mandate {
   std::uint64_t anchored_at_ = 0;
   wire::HostAddress spared_host_{};
   Clock::time_point doubts_until_{};
+  std::optional<Clock::time_point> all_reached_at_;
   // By life.
   std::map<std::uint64_t, Pledge> pledges_;
   std::map<std::uint64_t, Clock::time_point> answered_at_;

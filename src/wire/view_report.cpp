@@ -23,7 +23,7 @@ struct Header {
   std::uint32_t is_settling = 0;
   std::uint32_t call_ms = 0;
 };
-static_assert(sizeof(Header) == 112);
+static_assert(sizeof(Header) == 120);
 
 std::vector<Rank> take_ranks(std::string_view& bytes, std::size_t count) {
   std::vector<Rank> ranks(count);

@@ -21,6 +21,7 @@ struct Legacy {
   std::uint64_t digest = 0;
   std::uint64_t holders = 0;  ///< How many processes hold ranks after those.
   HostAddress spared_host{};  ///< From its last `KeepersWord`.
+  std::uint64_t term = 0;     ///< Likewise.
 
   bool operator==(const Legacy&) const = default;
 };

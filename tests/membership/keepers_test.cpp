@@ -203,6 +203,36 @@ TEST_F(Keepers, DecideNothingOnceReplacedUntilEveryRankIsBack) {
   EXPECT_EQ(next_view(second, {2, 3}), 2U);
 }
 
+TEST_F(Keepers, InheritFromTheirOwnSuccessor) {
+  Desk& first = start_job(4);
+  Desk& second = start_keeper();
+  run(second, all);
+  see_end_of(second);
+  EXPECT_EQ(next_view(first, {0, 1, 2}), 2U);
+}
+
+TEST_F(Keepers, UseNoLegacyTwice) {
+  see_end_of(start_job(5));
+  Desk& second = start_keeper();
+  run(second, all);
+  run(start_keeper(), {3});
+  run(second, {3});
+  EXPECT_EQ(next_view(second, {0, 1, 2, 3}), 1U);
+}
+
+TEST_F(Keepers, TrustALogWithoutViewsOnlyOnceEveryRankCouldHaveObjected) {
+  found(3);
+  Desk& second = start_keeper(1);
+  for (const Rank rank : all) {
+    now += 10s;
+    EXPECT_FALSE(offer(second, {Kind::retire, {process(2)}}));
+    second.note_call(process(rank), true, now);
+    EXPECT_FALSE(offer(second, {Kind::retire, {process(2)}}));
+  }
+  now += 5s;
+  EXPECT_TRUE(offer(second, {Kind::retire, {process(2)}}));
+}
+
 TEST_F(Keepers, AreNotSureOfALogThatAppearsInTheirStorage) {
   Desk& first = start_job(4);
   ASSERT_EQ(next_view(first, {2, 3}), 2U);

@@ -17,6 +17,8 @@ using Standing = wire::KeepersWord::Standing;
 
 /// Requests that have waited for `peer_timeout` get one more call, which must end within this.
 constexpr Clock::duration time_for_the_last_call = 2s;
+/// From a loss to its retirement. With the time to notice the loss, it is under 10 s.
+constexpr Clock::duration time_to_retire = 2200ms;
 /// For a rank that waits on its hotline. The keeper counts only those that it still hears.
 constexpr Clock::duration sign_of_life_period = 250ms;
 
@@ -179,7 +181,18 @@ bool ViewAgent::Reporter::send(const wire::ViewReport& report) {
     note_trouble(membership::EntryRefused().what());
   }
   follow_log();
+  give_up_commits(report);
   return false;
+}
+
+/// They wait until a lost member is retired, which a keeper that hears few ranks is slow to do.
+void ViewAgent::Reporter::give_up_commits(const wire::ViewReport& report) {
+  if (report.unreachable.empty()) return lost_since_.reset();
+  if (!lost_since_) lost_since_ = Clock::now();
+  if (Clock::now() - *lost_since_ < time_to_retire) return;
+  agent_.fail({.commits = std::exchange(requests_.commits, {})},
+              {ErrorCode::peer_lost, fmt::format("rank {} was lost before it had the commit",
+                                                 report.unreachable.front())});
 }
 
 Clock::duration ViewAgent::Reporter::count_trouble() {

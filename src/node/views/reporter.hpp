@@ -30,6 +30,7 @@ class ViewAgent::Reporter {
   wire::Letter call_keeper(wire::Letter call);
   void follow_log();
   void settle_commits();
+  void give_up_commits(const wire::ViewReport& report);
   void hand_over(const membership::ViewStart& view);
   /// Adds the time for which requests have waited since the last call of this.
   Clock::duration count_trouble();
@@ -54,6 +55,7 @@ class ViewAgent::Reporter {
   bool has_news_ = false;  ///< On the hotline, since the last report.
   Clock::duration trouble_{};
   bool is_last_call_ = false;
+  std::optional<Clock::time_point> lost_since_;  ///< Every report since has named a lost rank.
   Clock::time_point counted_at_ = Clock::now();
   Clock::time_point answered_at_{};  ///< Or last not answered.
 };
