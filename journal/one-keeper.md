@@ -51,3 +51,9 @@ an operator for that one case.
   host's packets looks the same, and the others may then go on with a new keeper.
 - To let `--dead` for one rank combine with leaving out the old keeper's host. That host may have gone
   on with the dead rank, as `Keepers.DoNotTakeADeadRankForProofThatTheOldKeepersHostWasAlone` shows.
+
+The first row of the table in docs/keeper.md had to give up one case. If most ranks shared the old
+keeper's host, they could make one new keeper sure as witnesses, while the other hosts made a second
+sure without them. The model has only one rank on that host, and missed it.
+`Keepers.DoNotBothTakeOverIfMostRanksSharedTheOldOnesHost` showed the split. One witness must now be
+an anchor.

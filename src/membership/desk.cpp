@@ -118,6 +118,7 @@ wire::Letter Desk::notice(const wire::Run& run) const {
   // The ranks that remain have all else that is settled.
   notice.greeting.session = job.length_at_last_change();
   notice.greeting.target_life = job.transcript().digest(notice.greeting.session);
+  notice.greeting.sender.endpoint.address = seat->second.mandate.spared_host();
   notice.greeting.job_size = static_cast<Rank>(job.holders().size());
   return notice;
 }

@@ -40,8 +40,10 @@ void Follower::note_end(const wire::Greeting& notice) {
   if (notice.sender.life != keeper_) return;
   // One that was never sure has decided nothing, so what it has inherited passes on.
   if (notice.verdict == wire::Verdict::not_yet) next_legacy_ = legacy_;
-  if (notice.verdict == wire::Verdict::accepted)
-    next_legacy_ = {notice.session, notice.target_life, notice.job_size, next_legacy_.spared_host};
+  if (notice.verdict != wire::Verdict::accepted) return;
+  const bool was_spared = notice.sender.endpoint.address == self_.endpoint.address;
+  next_legacy_ = {notice.session, notice.target_life, was_spared, notice.job_size,
+                  next_legacy_.spared_host};
 }
 
 bool Follower::pledge(std::uint64_t keeper, const wire::KeepersWord& word) {

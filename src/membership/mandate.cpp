@@ -113,10 +113,17 @@ bool Mandate::has_witnesses(const Roster& pledged, const Roster& missing) const 
   const bool are_the_rest_dead =
       std::ranges::all_of(missing, std::bind_front(&Mandate::is_dead, this));
   std::map<std::uint64_t, std::uint64_t> witnesses;
-  return std::ranges::any_of(pledged, [&](const wire::Member& holder) {
+  std::vector<wire::Legacy> of_anchors;
+  for (const wire::Member& holder : pledged) {
     const wire::Legacy& legacy = pledges_.at(holder.life).legacy;
-    return legacy.length > 0 && job_.transcript().begins_with(legacy.length, legacy.digest) &&
-           2 * ++witnesses[legacy.digest] + (are_the_rest_dead ? 1 : 0) > legacy.holders;
+    if (legacy.length == 0 || !job_.transcript().begins_with(legacy.length, legacy.digest))
+      continue;
+    ++witnesses[legacy.digest];
+    // Without one of its anchors, they could all have made another keeper sure.
+    if (legacy.was_spared == 0 || are_the_rest_dead) of_anchors.push_back(legacy);
+  }
+  return std::ranges::any_of(of_anchors, [&](const wire::Legacy& legacy) {
+    return 2 * witnesses[legacy.digest] + (are_the_rest_dead ? 1 : 0) > legacy.holders;
   });
 }
 

@@ -54,6 +54,8 @@ class Mandate {
 
   [[nodiscard]] bool is_sure() const { return is_sure_; }
   [[nodiscard]] bool was_sure() const { return sure_term_ > 0; }
+  /// The keeper's address if no anchor is there, and otherwise zeros.
+  [[nodiscard]] const wire::HostAddress& spared_host() const { return spared_host_; }
   /// Whether it is sure, and an anchor still reports to it.
   [[nodiscard]] bool is_followed(Clock::time_point now) const;
   /// Whether ranks that have not asked may be told whom the log has ended.

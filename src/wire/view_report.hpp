@@ -19,9 +19,10 @@ struct Legacy {
   // The entries with which the rank saw it end, or zeros. No rank can have relied on more.
   std::uint64_t length = 0;
   std::uint64_t digest = 0;
-  std::uint64_t holders = 0;  ///< How many processes hold ranks after those.
-  HostAddress spared_host{};  ///< From its last `KeepersWord`.
-  std::uint64_t term = 0;     ///< Likewise.
+  std::uint32_t was_spared = 0;  ///< Whether the rank was on a host with no anchors at that end.
+  std::uint32_t holders = 0;     ///< How many processes hold ranks after those.
+  HostAddress spared_host{};     ///< From its last `KeepersWord`.
+  std::uint64_t term = 0;        ///< Likewise.
 
   bool operator==(const Legacy&) const = default;
 };

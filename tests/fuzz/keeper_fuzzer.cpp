@@ -97,7 +97,8 @@ class Callers {
             .commit = script_.one_in(4)
                           ? std::optional(script_.mostly<std::uint64_t>(script_.below(4)))
                           : std::nullopt,
-            .legacy = {script_.below(2), job().transcript().digest(1), script_.below(4)},
+            .legacy = {script_.below(2), job().transcript().digest(1), script_.one_in(2),
+                       static_cast<Rank>(script_.below(4))},
             .keeper = script_.mostly(identity),
             .term = script_.mostly<std::uint64_t>(1)};
   }

@@ -53,6 +53,7 @@ class Keepers : public testing::Test {
     Desk& first = start_keeper(0, keepers_host);
     Entry founding;
     for (Rank rank = 0; rank < size; ++rank) founding.members.push_back(process(rank));
+    for (Rank rank = 0; rank < crowd; ++rank) founding.members[rank].endpoint = process(0).endpoint;
     EXPECT_TRUE(offer(first, founding));
     for (const wire::Member& founder : founding.members) {
       members.push_back({{founder, {founding}}});
@@ -144,6 +145,7 @@ class Keepers : public testing::Test {
   std::deque<Desk> desks;
   std::deque<Member> members;
   Ranks all;
+  Rank crowd = 1;  ///< So many ranks are founded on the first host.
   Clock::time_point now{1h};
 };
 
@@ -209,6 +211,13 @@ TEST_F(Keepers, InheritFromTheirOwnSuccessor) {
   run(second, all);
   see_end_of(second);
   EXPECT_EQ(next_view(first, {0, 1, 2}), 2U);
+}
+
+TEST_F(Keepers, DoNotBothTakeOverIfMostRanksSharedTheOldOnesHost) {
+  crowd = 3;
+  see_end_of(start_job(5, /*keepers_host=*/0));
+  EXPECT_EQ(next_view(start_keeper(), {3, 4}), 2U);
+  EXPECT_EQ(next_view(start_keeper(), {0, 1, 2}), 1U);
 }
 
 TEST_F(Keepers, UseNoLegacyTwice) {

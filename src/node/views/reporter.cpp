@@ -18,7 +18,7 @@ using Standing = wire::KeepersWord::Standing;
 /// Requests that have waited for `peer_timeout` get one more call, which must end within this.
 constexpr Clock::duration time_for_the_last_call = 2s;
 /// From a loss to its retirement. With the time to notice the loss, it is under 10 s.
-constexpr Clock::duration time_to_retire = 2200ms;
+constexpr Clock::duration time_to_retire = 1800ms;
 /// For a rank that waits on its hotline. The keeper counts only those that it still hears.
 constexpr Clock::duration sign_of_life_period = 250ms;
 
