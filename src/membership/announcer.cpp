@@ -53,11 +53,12 @@ void Announcer::call_some(const Job& job, Progress& progress) {
     Roster retired = job.roster();
     std::erase_if(retired, [](const wire::Member& place) { return !place.is_vacancy(); });
     add_some(retired, progress.rounds, called);
+    // With no rank left, nobody passes the news on.
+    if (holders.empty() && progress.rounds == 0) called = retired;
   }
   for (const wire::Member& process : called) {
     const auto take = [&progress, endings = progress.endings,
-                       counts = holders.empty() ||
-                                !process.is_vacancy()](const bootstrap::Outcome& outcome) {
+                       counts = !process.is_vacancy()](const bootstrap::Outcome& outcome) {
       if (counts && outcome.is(wire::Verdict::accepted) && progress.endings == endings)
         progress.is_done = true;
     };
