@@ -150,8 +150,8 @@ TEST(Decisions, AreNoneThatTheLogWouldIgnore) {
   EXPECT_FALSE(arbiter.decide({}, {}));
 
   const auto storage = storage_for_keeper({});
-  Desk desk(storage, 1, {.is_launchers = true});
-  storage->offer(0, {Kind::found, founders()});
+  Desk desk(storage, 1);
+  desk.take(make_request(Request::offer, 0, 1, encode({Kind::found, founders()})), {});
   wire::Letter report = make_request(Request::report, 0, 0,
                                      encode(wire::ViewReport{.commit = 1, .keeper = 1, .term = 1}));
   report.greeting.sender = process(0);
