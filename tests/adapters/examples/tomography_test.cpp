@@ -134,6 +134,24 @@ TEST_F(Tomography, ARankZeroThatWakesLateDoesNotShutOutItsReplacement) {
   EXPECT_NO_THROW(replacement->write("checkpoint", "new"));
 }
 
+// It is in time for their last view, or meets them as they commit, or as they leave.
+TEST_F(Tomography, ARankThatJoinsWhileTheOthersFinishSucceeds) {
+  for (const std::string moment : {"interrupted", "2 ranks, starting", "converged"}) {
+    launch::Command words = command("result");
+    words.insert(words.end(), {"--kill", "1:9999"});
+    launch::LocalJob job({.ranks = 3, .command = words, .output = launch::Output::captured});
+    job.start_keeper(program("landfall"));
+    ASSERT_FALSE(job.wait(1, 120s).value().ok());
+    job.retire({1});
+    while (job.output(0).find(moment) == std::string::npos) {
+      if (job.wait(0, 1ms)) break;
+    }
+    job.restart(1);
+    for (const Rank rank : {0, 1, 2})
+      EXPECT_TRUE(job.wait(rank, 120s).value().ok()) << moment << ": " << job.errors(rank);
+  }
+}
+
 TEST_F(Tomography, ARestartedRankSucceedsOnlyIfItsOwnJobHasFinished) {
   for (const bool finishes : {true, false}) {
     // The second job finds the first one's results in its folder.
