@@ -55,8 +55,8 @@ std::uint64_t Deadlocks::idle_at() {
   // Without a pending transfer, StarPU may have shut down. Running tasks count as ready.
   const bool is_idle = counts.pending == 0
                            ? barriers_.are_pending()
-                           : counts.pending == counts.resting && ProgramWaits::anywhere() &&
-                                 starpu_task_nready() == 0;
+                           : counts.pending == counts.resting + counts.unready &&
+                                 ProgramWaits::anywhere() && starpu_task_nready() == 0;
   return is_idle ? counts.changes : never;
 }
 

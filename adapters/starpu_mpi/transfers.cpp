@@ -8,9 +8,14 @@ namespace landfall::starpu_mpi {
 void Transfers::begin(starpu_data_handle_t handle, starpu_data_access_mode mode,
                       bool keeps_task_order, Function<void()> on_ready) {
   add_pending(1);
+  add_unready(1);
+  auto count_as_ready = [this, on_ready = std::move(on_ready)]() mutable {
+    add_unready(-1);
+    on_ready();
+  };
   starpu_data_acquire_on_node_cb_sequential_consistency(
       handle, STARPU_MAIN_RAM, mode, [](void* job) { static_cast<Job*>(job)->run(); },
-      Job::from(std::move(on_ready)), keeps_task_order ? 1 : 0);
+      Job::from(std::move(count_as_ready)), keeps_task_order ? 1 : 0);
 }
 
 void Transfers::finish(starpu_data_handle_t handle, Function<void()> then) {
@@ -44,6 +49,12 @@ void Transfers::add_resting(Rank peer, int number) {
   const std::lock_guard lock(mutex_);
   counts_.resting += number;
   resting_by_peer_[peer] += number;
+  note_a_change();
+}
+
+void Transfers::add_unready(int number) {
+  const std::lock_guard lock(mutex_);
+  counts_.unready += number;
   note_a_change();
 }
 

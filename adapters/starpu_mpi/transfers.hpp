@@ -50,6 +50,7 @@ class Transfers {
   struct Counts {
     std::int64_t pending = 0;
     std::int64_t resting = 0;  ///< Those pending ones that only a peer's next step can move.
+    std::int64_t unready = 0;  ///< Those that wait for their handles.
     std::uint64_t changes = 0;
   };
 
@@ -75,6 +76,7 @@ class Transfers {
   void run_aside(Function<void()> work) { aside_.submit(std::move(work)); }
 
  private:
+  void add_unready(int number);
   void note_a_change();
   Counts wait(bool may_rest);
 

@@ -448,9 +448,10 @@ TEST_F(OpenMp, ACallbackRunsWhileEveryWorkerIsHeldBeforeOrAfterTheFinish) {
   for (const bool is_finished : {false, true}) {
     const auto start = [&](const Finish& finish) {
       if (is_finished) finish({});
-      const auto has_run = std::make_shared<std::atomic<bool>>();
-      submit(*queue, [has_run] { *has_run = true; });
-      EXPECT_TRUE(comes_true([&] { return has_run->load(); }));
+      std::promise<void> later;
+      const std::future<void> has_run = later.get_future();
+      submit(*queue, [later = std::move(later)]() mutable { later.set_value(); });
+      EXPECT_EQ(has_run.wait_for(1min), std::future_status::ready);
       finish({});
     };
     queue->run(start, 2);

@@ -31,8 +31,8 @@ class TeamQueue final : public ReadyQueue {
   /// Opens a parallel region whose first task is `start`. Returns once that task's argument has
   /// been called and all tasks have ended. Throws `Exception` if another `run` has not returned.
   ///
-  /// In a team of two or more, the calling thread sleeps until callbacks come, and runs none
-  /// itself.
+  /// In a team of two or more, the calling thread sleeps until callbacks come, and runs only
+  /// overdue ones itself.
   Completion run(Function<void(const Finish&)> start, int threads = omp_get_max_threads()) {
     if (!start || threads < 1) {
       throw Exception(ErrorCode::invalid_argument,

@@ -42,15 +42,10 @@ class Spares {
   /// On the watchdog, while jobs wait. Returns whether to look again soon.
   bool look(std::chrono::milliseconds waited) {
     if (is_reached_) is_stuck_ = false;
-    if (waited < between_surveys) {
-      is_left_to_the_arena_ = false;
-      states_ = {};
-      agreeing_surveys_ = 0;
-      next_survey_ = between_surveys;
-    } else if (waited >= next_survey_) {
-      next_survey_ = waited + between_surveys;
+    if (waited.count() == 0) is_left_to_the_arena_ = false;
+    if (states_.is_due(waited)) {
       const bool was_reached = is_reached_.exchange(false);
-      const bool is_stuck = all_wait();
+      const bool is_stuck = states_.all_wait(in_jobs_());
       is_left_to_the_arena_ = is_stuck && was_reached;
       if (is_stuck && !was_reached) start();
     }
@@ -60,22 +55,7 @@ class Spares {
 
  private:
   using States = landfall::detail::ThreadStates;
-  static constexpr std::chrono::milliseconds between_surveys{250};
-  static constexpr int surveys_needed = 3;  ///< A busy thread may be caught waiting for a lock.
   static constexpr pid_t ended = -1;
-
-  bool all_wait() {
-    const States::Survey survey = states_.survey();
-    const std::set<pid_t> threads = in_jobs_();
-    if (survey.is_unsure && !survey.any_works) return false;
-    const auto waits = [&](pid_t thread) {
-      return survey.spinning.contains(thread) || States::waits_for_a_thread(thread);
-    };
-    const bool agrees = !survey.any_works && (!survey.spinning.empty() || !threads.empty()) &&
-                        std::ranges::all_of(threads, waits);
-    agreeing_surveys_ = agrees ? agreeing_surveys_ + 1 : 0;
-    return agreeing_surveys_ >= surveys_needed;
-  }
 
   void start() {
     is_stuck_ = true;
@@ -108,8 +88,6 @@ class Spares {
   std::atomic<bool> is_stuck_{false};
   std::atomic<pid_t> newest_{0};  ///< The spare that looked for a job last.
   States states_;
-  int agreeing_surveys_ = 0;
-  std::chrono::milliseconds next_survey_ = between_surveys;
   std::atomic<bool> is_left_to_the_arena_{false};
   landfall::detail::SpareThreads threads_;
 };

@@ -166,7 +166,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     explicit Reminder(ArenaTasks& tasks) : tasks(tasks) {}
 
     void run() noexcept override {
-      std::this_thread::sleep_for(pause);
+      landfall::detail::WakeUp().sleep_for(pause);  // A plain sleep would pass for slow work.
       is_due = false;
       if (tasks.jobs_.size() > 0) tasks.wake_arena();
     }

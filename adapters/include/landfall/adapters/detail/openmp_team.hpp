@@ -3,8 +3,9 @@
 // Only a member of a team can give it tasks. So the team's first thread, the dispatcher, sleeps
 // until jobs come and then creates "runner" tasks, each of which runs jobs until none is left.
 //
-// Whenever the team cannot take jobs, the queue's own threads do: the stand-in, or a spare while
-// that one waits. Their thread number is 0, by which programs pick their data, so they take turns.
+// The dispatcher runs overdue jobs itself. Outside a region, or while the team waits, the queue's
+// own threads do: the stand-in, or a spare while that one waits. All these have the thread number
+// 0, by which programs pick their data, so they take turns.
 #pragma once
 
 #include <omp.h>
@@ -14,6 +15,7 @@
 #include <chrono>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <span>
 #include <thread>
 #include <utility>
@@ -21,6 +23,7 @@
 
 #include "landfall/adapters/detail/busy_time.hpp"
 #include "landfall/adapters/detail/spare_threads.hpp"
+#include "landfall/adapters/detail/thread_states.hpp"
 #include "landfall/adapters/detail/waiting_jobs.hpp"
 #include "landfall/adapters/detail/wake_up.hpp"
 #include "landfall/adapters/detail/watchdog.hpp"
@@ -44,7 +47,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     if (jobs_.size() == 0) waiting_for_.begin();
     jobs_.push(std::move(batch));
     call_own_threads();
-    if (is_open_ && unstarted_ < workers_) dispatcher_.wake();
+    if (is_open_ && (unstarted_ < workers_ || is_overdue_)) dispatcher_.wake();
   }
 
   /// Runners queue behind the program's tasks, so jobs wait whichever kind keeps the team busy.
@@ -71,6 +74,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     }
     must_close_ = false;
     is_overdue_ = false;
+    is_stuck_ = false;
     // The team begins after the callback that is running, unless that one is the caller.
     const bool had_the_turn = turn_holder_ == std::this_thread::get_id();
     if (!had_the_turn) take_the_turn();
@@ -79,11 +83,13 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     jobs_.push(Batch(Job::from(std::move(first))));
     std::unique_lock lock(cores_mutex_);
     const std::vector<unsigned> cores = cores_;
+    members_.clear();
     lock.unlock();
 #pragma omp parallel num_threads(threads)
     {
       const OnCores confined(cores);
       const Role member(*this, {.is_member = true});
+      enrol();
       if (omp_get_num_threads() == 1) {
         work_alone();
       } else if (omp_get_thread_num() == 0) {
@@ -139,14 +145,21 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
    private:
     void begin_wait() override {
       ++team_.waiting_;
-      if (kind_.is_member) ++team_.waiting_members_;
+      team_.waiting_members_ += weight();
       if (kind_.has_the_turn) team_.give_up_the_turn();
       team_.call_own_threads();
     }
     void end_wait() override {
-      if (kind_.is_member) --team_.waiting_members_;
+      team_.waiting_members_ -= weight();
       if (kind_.has_the_turn) team_.take_the_turn();
       --team_.waiting_;
+      if (team_.must_close_) team_.dispatcher_.wake();
+    }
+
+    /// No worker gets a job while thread 0 waits, so that one counts for them all.
+    [[nodiscard]] unsigned weight() const {
+      if (!kind_.is_member) return 0;
+      return kind_.has_the_turn ? team_.workers_.load() : 1;
     }
 
     Team& team_;
@@ -166,6 +179,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
       const std::size_t unstarted = unstarted_;
       for (std::size_t n = unstarted; n < wanted; ++n) make_a_runner();
       if (is_overdue && wanted > 0 && unstarted >= wanted) make_a_runner();
+      if (is_overdue_ && try_for_the_turn() && run_one_with_the_turn()) continue;
 
       if (wanted == 0 && unstarted == 0) {
         dispatcher_.sleep();
@@ -176,6 +190,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
       retry = is_overdue ? std::min(2 * retry, longest_retry) : first_retry;
     }
     is_dispatching_ = false;
+    call_own_threads();
   }
 
   void make_a_runner() {
@@ -187,24 +202,27 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
       // threads would get no others, so it leaves them for its next try.
       if (omp_get_thread_num() != 0) {
         is_overdue_ = false;
+        const bool is_owed = begin_to_owe();
         while (Job* const job = jobs_.pop()) {
           // A task for each, so that a job's `taskwait` and `depend` reach only its own tasks.
 #pragma omp task if (false) firstprivate(job)
           job->run();
           if (must_close_) break;  // Otherwise a steady stream would keep the region open.
         }
+        if (is_owed) end_owing();
       }
     }
   }
 
   void work_alone() {
     while (!may_close()) {
-      if (!run_one_alone()) dispatcher_.sleep();
+      take_the_turn();
+      if (!run_one_with_the_turn()) dispatcher_.sleep();
     }
   }
 
-  bool run_one_alone() {
-    take_the_turn();
+  /// On thread 0 of the team.
+  bool run_one_with_the_turn() {
     const Role alone(*this, {.is_member = true, .has_the_turn = true});
     Job* const job = jobs_.pop();
     if (job == nullptr) return false;
@@ -219,15 +237,33 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     turn_.lock();
     turn_holder_ = std::this_thread::get_id();
   }
+  bool try_for_the_turn() {
+    if (!turn_.try_lock()) return false;
+    turn_holder_ = std::this_thread::get_id();
+    return true;
+  }
   void give_up_the_turn() {
     turn_holder_ = std::thread::id();
     turn_.unlock();
   }
 
-  [[nodiscard]] bool may_close() const { return must_close_ && owed_ == 0; }
+  /// Call it before taking a job, since a later one may close the team at any moment.
+  bool begin_to_owe() {
+    const bool is_owed = is_open_ && !must_close_;
+    if (is_owed) ++owed_;
+    return is_owed;
+  }
+  void end_owing() {
+    if (--owed_ == 0 && must_close_) dispatcher_.wake();
+  }
+
+  [[nodiscard]] bool may_close() const {
+    return must_close_ && owed_ == 0 && waiting_members_ == 0;
+  }
 
   [[nodiscard]] bool needs_own_threads() const {
-    return !is_open_ || must_close_ || is_overdue_ || waiting_members_ >= workers_;
+    const bool is_closing = must_close_ && !is_dispatching_;
+    return !is_open_ || is_stuck_ || waiting_members_ >= (is_closing ? 1 : workers_.load());
   }
 
   void call_own_threads() {
@@ -244,9 +280,27 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     stand_in_->push(Batch(this));
   }
 
+  void enrol() {
+    const std::lock_guard lock(cores_mutex_);
+    members_.insert(gettid());
+  }
+
+  /// After the close, thread 0 runs tasks without the turn. So nobody stands in for it unless the
+  /// whole team waits.
+  void see_if_stuck(std::chrono::milliseconds waited) {
+    std::unique_lock lock(cores_mutex_);
+    const std::set<pid_t> members = members_;
+    lock.unlock();
+    if (members.size() > 1 && states_.is_due(waited) && states_.all_wait(members)) is_stuck_ = true;
+  }
+
   /// On the watchdog.
   void look() {
-    if (is_dispatching_ && watchdog_.waited() >= Watchdog::patience) is_overdue_ = true;
+    const auto waited = watchdog_.waited();
+    if (is_dispatching_ && waited >= Watchdog::patience && !is_overdue_.exchange(true))
+      dispatcher_.wake();
+    see_if_stuck(is_open_ && must_close_ && !is_dispatching_ ? waited
+                                                             : std::chrono::milliseconds());
     if (!needs_own_threads()) return;
     const std::lock_guard lock(looking_);
     if (!is_stand_in_busy_ && !is_ending_) return wake_the_stand_in();
@@ -270,17 +324,14 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   /// On one of the queue's own threads. False if it has nothing more to do.
   bool run_one_outside() {
     // It does not wait for the turn, whose holder may be ending this very thread.
-    const bool has_the_turn = turn_.try_lock();
-    if (has_the_turn) turn_holder_ = std::this_thread::get_id();
+    const bool has_the_turn = try_for_the_turn();
     is_spare_due_ = false;
     if (!has_the_turn) return false;
     const Role outside(*this, {.has_the_turn = true});
-    // Counted before the job is taken, since a later job may close the team at any moment.
-    const bool is_owed = is_open_ && !must_close_;
-    if (is_owed) ++owed_;
+    const bool is_owed = begin_to_owe();
     Job* const job = needs_own_threads() ? jobs_.pop() : nullptr;
     if (job != nullptr) job->run();
-    if (is_owed && --owed_ == 0 && must_close_) dispatcher_.wake();
+    if (is_owed) end_owing();
     return job != nullptr;
   }
 
@@ -293,6 +344,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   std::atomic<unsigned> unstarted_{0};  ///< Runners.
   std::mutex cores_mutex_;
   std::vector<unsigned> cores_;
+  std::set<pid_t> members_;  ///< Under that mutex too.
 
   std::shared_ptr<ReadyQueue> stand_in_;
   std::atomic<bool> is_stand_in_due_{false};
@@ -303,11 +355,13 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   bool is_ending_ = false;  ///< The watchdog must not wake a stand-in that may have gone.
   std::mutex turn_;
   std::atomic<std::thread::id> turn_holder_{};
-  std::atomic<unsigned> owed_{0};  ///< Jobs on the queue's own threads that the region waits for.
+  std::atomic<unsigned> owed_{0};     ///< Threads in jobs that began before the close.
   std::atomic<unsigned> waiting_{0};  ///< Threads in `block_on`.
   std::atomic<unsigned> waiting_members_{0};
   std::atomic<bool> is_dispatching_{false};
   std::atomic<bool> is_overdue_{false};  ///< Until a runner starts again.
+  std::atomic<bool> is_stuck_{false};
+  landfall::detail::ThreadStates states_;
   std::atomic<bool> is_spare_due_{false};
   landfall::detail::SpareThreads spares_;
   Watchdog watchdog_{jobs_};
