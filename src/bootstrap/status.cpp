@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "bootstrap/ask_ranks.hpp"
@@ -52,10 +53,20 @@ class StatusQuery {
       status.is_retired = is_retired(rank);
       if (status.is_retired && status.problem.empty()) status.problem = "it is retired";
     }
+    note_other_stages();
     return std::move(ranks_);
   }
 
  private:
+  /// Ranks that join a stage in which none runs are its founders, and wait for all the others.
+  void note_other_stages() {
+    const auto has_begun = [this](std::uint64_t stage) { return running_stages_.contains(stage); };
+    if (std::ranges::all_of(joining_stages_, has_begun)) return;
+    for (RankStatus& status : ranks_) {
+      if (status.state == RankStatus::State::running) status.problem = "it is in another stage";
+    }
+  }
+
   [[nodiscard]] bool is_retired(Rank rank) const {
     return ranks_[rank].state == RankStatus::State::silent &&
            vacancies_[rank] == generations_[rank];
@@ -142,10 +153,12 @@ class StatusQuery {
       if (status.problem.empty()) status.problem = was_replaced(to_string(outcome.remote));
     } else if (outcome.is(Verdict::accepted)) {
       status = {State::running, to_string(outcome.remote), std::move(outcome.message.report)};
+      running_stages_.insert(outcome.message.greeting.stage);
       if (rosters_asked_++ < rosters_wanted) follow_roster(rank, outcome.remote);
     } else if (outcome.is(Verdict::joining) || outcome.is(Verdict::left)) {
       status = {outcome.is(Verdict::left) ? State::closing : State::joining,
                 to_string(outcome.remote)};
+      if (outcome.is(Verdict::joining)) joining_stages_.insert(outcome.message.greeting.stage);
     } else {
       status.problem = to_string(outcome.remote) + ": it declined to answer";
     }
@@ -198,6 +211,8 @@ class StatusQuery {
   std::vector<std::uint32_t> generations_;               ///< The newest that is known of each rank.
   std::vector<std::optional<std::uint32_t>> vacancies_;  ///< The generation that was retired.
   std::map<Rank, wire::Member> roster_;
+  std::set<std::uint64_t> running_stages_;
+  std::set<std::uint64_t> joining_stages_;
   unsigned rosters_asked_ = 0;
   unsigned rosters_pending_ = 0;
 };

@@ -106,7 +106,8 @@ protocol::Config config_for(const Options& options, std::span<const wire::Member
   return protocol::divide_sockets(std::move(config), roster);
 }
 
-net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership membership) {
+net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership membership,
+                                  const ViewAgent& views) {
   const bool is_packed = is_host_packed(membership.roster, membership.rank);
   protocol::Config config = config_for(options, membership.roster, is_packed);
   config.rank = membership.rank;
@@ -119,10 +120,11 @@ net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership 
           .roster = std::move(membership.roster),
           .cores = placement_for(options),
           .status_report =
-              [timeout = options.peer_timeout](const Snapshot& snapshot) {
+              [timeout = options.peer_timeout, &views](const Snapshot& snapshot) {
                 // The launcher must know how long a pause the program allows.
                 return to_json(snapshot).insert(
-                    1, fmt::format(R"("peer_timeout_ms":{},)", timeout.count()));
+                    1, fmt::format(R"("peer_timeout_ms":{},"awaits_view":{},)", timeout.count(),
+                                   views.awaits_view()));
               },
           .congestion_control = options.congestion_control,
           .detours = std::move(membership.detours),
@@ -198,7 +200,7 @@ Core::Core(const Options& options, bootstrap::Membership membership, ReadyQueue&
       copy_budget(std::make_shared<CopyBudget>(options.copy_budget_bytes, this->queue)),
       views(*this, way_to_keeper(options), membership.secret, membership.roster[rank],
             std::move(membership.entries)),
-      loop(setup_for(options, std::move(membership)), *this->queue) {
+      loop(setup_for(options, std::move(membership), views), *this->queue) {
   memory::catch_faults();
 }
 

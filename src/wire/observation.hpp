@@ -33,6 +33,7 @@ struct Activity {
   std::uint64_t changes = 0;  ///< Samples in which it had begun or ceased to wait.
   std::uint64_t busy = 0;     ///< Samples in which no worker was free to run a callback.
   std::uint64_t awake = 0;    ///< Samples in which one worker, taken for all, was not asleep.
+  std::uint64_t active = 0;   ///< Samples in which some worker was not asleep.
   std::uint64_t messages = 0;
   std::uint64_t pending_operations = 0;  ///< At present.
 };

@@ -19,6 +19,7 @@ using protocol::Operation;
 /// A worker that sleeps takes a callback sooner than this.
 constexpr auto prompt_callback = 1ms;
 constexpr std::size_t most_operations_looked_at = 256;
+constexpr std::size_t most_workers_looked_at = 64;
 
 bool is_left_standing(const Operation& operation, Engine& engine) {
   const protocol::Ledger& ledger = engine.ledger();
@@ -96,21 +97,29 @@ void Sampler::run(int crowding) {
   // A fixed period could fall into step with the program's.
   std::minstd_rand random(Clock::now().time_since_epoch().count());
   std::uniform_int_distribution pause_us(5'000 * crowding, 15'000 * crowding);
+  std::set<pid_t> workers;  // A probe goes to a free one, so the last alone would miss a long task.
   std::unique_lock lock(mutex_);
   while (!wake_.wait_for(lock, pause_us(random) * 1us, [this] { return Clock::now() >= until_; })) {
     if (is_sample_posted_.exchange(true)) continue;
     lock.unlock();
     loop_.link_meter().sample();
-    loop_.post([this, awake = is_awake(worker_)](Engine& engine) { sample(engine, awake); });
+    const pid_t worker = worker_;
+    if (worker != 0 && workers.size() < most_workers_looked_at) workers.insert(worker);
+    const bool awake = is_awake(worker);
+    const bool any = awake || std::ranges::any_of(workers, [&](pid_t other) {
+                       return other != worker && is_awake(other);
+                     });
+    loop_.post([this, awake, any](Engine& engine) { sample(engine, awake, any); });
     lock.lock();
   }
   is_running_ = false;
 }
 
-void Sampler::sample(Engine& engine, bool is_worker_awake) {
+void Sampler::sample(Engine& engine, bool is_worker_awake, bool is_any_awake) {
   is_sample_posted_ = false;
   ++activity_.samples;
   if (is_worker_awake) ++activity_.awake;
+  if (is_any_awake) ++activity_.active;
   std::set<Rank> awaited;
   std::size_t count = 0;
   const auto& pending = engine.ledger().pending();

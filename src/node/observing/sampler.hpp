@@ -33,7 +33,7 @@ class Sampler {
 
   void keep_sampling(int crowding);
   void run(int crowding);
-  void sample(protocol::Engine& engine, bool is_worker_awake);
+  void sample(protocol::Engine& engine, bool is_worker_awake, bool is_any_awake);
   void sample_workers(protocol::Ledger& ledger);
 
   net::ControlLoop& loop_;

@@ -20,6 +20,7 @@ void ViewAgent::Requests::append(Requests later) {
 void ViewAgent::ask_for_view(Function<void(NextView)> callback) {
   Requests requests;
   requests.askers.push_back(std::move(callback));
+  ++askers_;
   submit(std::move(requests));
 }
 
@@ -52,6 +53,7 @@ void ViewAgent::submit(Requests requests) {
 
 void ViewAgent::fail(Requests requests, const Error& error) {
   for (auto& asker : requests.askers) {
+    --askers_;
     if (asker) complete([asker = std::move(asker), error]() mutable { asker({error}); });
   }
   for (PendingCommit& pending : requests.commits) {

@@ -36,6 +36,8 @@ class ViewAgent {
   void stop();
   /// Whether a keeper has ever taken a report.
   [[nodiscard]] bool has_reported() const { return has_reported_; }
+  /// Whether a `next_view` is pending.
+  [[nodiscard]] bool awaits_view() const { return askers_ > 0; }
 
   const Options job;
   const wire::Secret secret;
@@ -69,6 +71,7 @@ class ViewAgent {
   Core& core_;
   std::string entries_;  ///< Until the thread takes them.
   std::atomic<bool> has_reported_ = false;
+  std::atomic<unsigned> askers_ = 0;
   std::mutex mutex_;
   std::condition_variable changed_;
   Requests submitted_;

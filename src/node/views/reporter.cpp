@@ -258,6 +258,7 @@ void ViewAgent::Reporter::hand_over(const membership::ViewStart& start) {
   });
   const View view(std::make_shared<ViewState>(core_.shared_from_this(), start));
   for (auto& asker : std::exchange(requests_.askers, {})) {
+    --agent_.askers_;
     if (asker) agent_.complete([asker = std::move(asker), view]() mutable { asker({{}, view}); });
   }
   may_regroup_ = is_view_over_ = false;

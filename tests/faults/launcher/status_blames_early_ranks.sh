@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # In a script of two stages, ranks 0 and 1 wait in the second `join` for rank 2, which is still in the first
 # program. `landfall status` must name rank 2. CONTROL: rank 2 is between the programs.
-# Known issue: it gives .*holding_up.*:.*and says: Still joining: ranks .*-
 source "$(dirname "$0")/lib.sh"
 build program
 cat >script <<'END'

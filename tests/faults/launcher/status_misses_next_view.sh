@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Ranks 0 and 1 wait in `next_view` for rank 2, whose program hangs. `landfall status` must name rank 2.
 # CONTROL: they wait for it in a barrier.
-# Known issue: after .*s: No rank is holding up another
 source "$(dirname "$0")/lib.sh"
 build program
 BARRIER=$control landfall run -n 3 --job-dir job -- ./program straggler >out 2>&1 &

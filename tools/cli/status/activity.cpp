@@ -25,6 +25,7 @@ void add_rank(Rank rank, const Reading& before, const Reading& after, JobLoad& j
                        .waiting = of_rank(&Activity::waiting) / samples,
                        .busy = of_rank(&Activity::busy) / samples,
                        .awake = of_rank(&Activity::awake) / samples,
+                       .active = of_rank(&Activity::active) / samples,
                        .messages_per_second = of_rank(&Activity::messages) / seconds,
                        .pending_operations = after.activity.pending_operations,
                        // Four standard deviations, at the worst.

@@ -41,6 +41,7 @@ struct RankLoad {
   double waiting = 0;
   double busy = 0;
   double awake = 0;
+  double active = 0;
   double messages_per_second = 0;
   std::uint64_t pending_operations = 0;
   double noise = 0;  ///< The most that chance is likely to add to a share.

@@ -73,7 +73,8 @@ std::vector<StraySend> find_stray_sends(const WaitGraph& graph, const RankSet& r
 /// its program can keep it out of a collective, or leave a message that has come.
 RankSet find_late_ranks(const WaitGraph& graph, const RankSet& ranks) {
   RankSet late(graph.size());
-  RankSet blocked(graph.size());
+  RankSet blocked = graph.view_waiters();
+  if (blocked.any()) late = ranks;
   for (const Rank rank : members_of(ranks)) {
     for (const Json& operation : graph.report(rank).at("oldest")) {
       if (operation.at("collective") == false) continue;
@@ -138,6 +139,8 @@ std::vector<Finding> diagnose(const WaitGraph& graph) {
     return {{Kind::absent, members_of(silent), joining}};
   }
 
+  RankSet behind(graph.size());
+  for (const Rank rank : members_of(running)) behind[rank] = !graph.answer(rank).problem.empty();
   RankSet waiting(graph.size());
   RankSet awaited(graph.size());
   for (const Rank rank : members_of(running)) {
@@ -145,8 +148,10 @@ std::vector<Finding> diagnose(const WaitGraph& graph) {
     awaited |= graph.awaited_by(rank);
   }
   std::vector<Finding> findings;
+  if (behind.any()) findings.push_back({Kind::absent, members_of(behind), joining});
+  const RankSet replacements = behind.any() ? RankSet(graph.size()) : joining;
   for (const auto& [kind, causes] :
-       {std::pair(Kind::silent, silent), std::pair(Kind::joining, joining),
+       {std::pair(Kind::silent, silent), std::pair(Kind::joining, replacements),
         std::pair(Kind::idle, (running & awaited) - waiting)}) {
     if (causes.any()) findings.push_back(blame(graph, kind, causes));
   }

@@ -184,6 +184,9 @@ std::string summarize(const WaitGraph& graph, const std::vector<Finding>& findin
     text += fmt::format("There are {} more circles.\n", findings.size() - most_findings);
   }
   if (findings.empty()) text += "No rank is holding up another.\n";
+  if (graph.view_waiters().any())
+    text += fmt::format("Waiting for the keeper to begin a view: {}.\n",
+                        name_ranks(graph.view_waiters()));
   text += list_broken_links(graph);
 
   std::vector<Row> rows{{"RANK", "STATE", "PENDING", "BUDGET", "WAITS FOR", "OLDEST OPERATION"}};
@@ -200,9 +203,9 @@ std::string summarize(const WaitGraph& graph, const std::vector<Finding>& findin
 
 std::string describe_rank(const WaitGraph& graph, Rank rank) {
   const RankStatus& answer = graph.answer(rank);
-  std::string text =
-      fmt::format("Rank {}: {} ({})\nAwaited by: {}\n", rank, graph.state_name(rank),
-                  answer.address + answer.problem, list_ranks(graph.waiters_for(rank)));
+  std::string text = fmt::format("Rank {}: {} ({})\nAwaited by: {}\n", rank, graph.state_name(rank),
+                                 answer.address.empty() ? answer.problem : answer.address,
+                                 list_ranks(graph.waiters_for(rank)));
   const Json& report = graph.report(rank);
   if (report.is_null()) return text;
   const auto ranks = [&](const char* key) { return list_ranks(graph.ranks_in(report.at(key))); };

@@ -112,7 +112,8 @@ Slowness find_slowness(const JobLoad& job) {
 
   const RankLoad typical{.waiting = median(job.ranks, &RankLoad::waiting, std::greater{}),
                          .busy = median(job.ranks, &RankLoad::busy, std::less{}),
-                         .awake = median(job.ranks, &RankLoad::awake, std::less{})};
+                         .awake = median(job.ranks, &RankLoad::awake, std::less{}),
+                         .active = median(job.ranks, &RankLoad::active, std::less{})};
   const std::vector<double> waiters = waiting_of_waiters(job);
   const auto lead = [&](const RankLoad& load) { return waiters[load.rank] - load.waiting; };
   // Ranks that collect results wait for all the others alike.
@@ -120,7 +121,8 @@ Slowness find_slowness(const JobLoad& job) {
   for (const RankLoad& load : job.ranks) {
     if (awaited[load.rank] < telling_share) continue;
     const auto by = [&](double RankLoad::*sign) { return SlowRank{load, sign, typical.*sign}; };
-    const std::array signs{by(&RankLoad::waiting), by(&RankLoad::busy), by(&RankLoad::awake)};
+    const std::array signs{by(&RankLoad::waiting), by(&RankLoad::busy), by(&RankLoad::awake),
+                           by(&RankLoad::active)};
     const SlowRank& rank = *std::ranges::max_element(signs, {}, excess);
     const double least = std::max(telling_share, load.noise);
     if (excess(rank) >= least) {

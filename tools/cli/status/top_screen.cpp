@@ -40,6 +40,7 @@ std::string explain(const SlowRank& rank) {
   const char* sign = "it waits for others";
   if (rank.sign == &RankLoad::busy) sign = "it has no free worker";
   if (rank.sign == &RankLoad::awake) sign = "its workers are awake";
+  if (rank.sign == &RankLoad::active) sign = "it has a worker awake";
   return fmt::format("Rank {} is slow: {} {} of the time, against {} for {}.\n", rank.load.rank,
                      sign, percent(rank.load.*rank.sign), percent(rank.typical),
                      rank.is_against_waiters ? "ranks that wait for it" : "a typical rank");

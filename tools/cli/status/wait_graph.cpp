@@ -20,10 +20,14 @@ WaitGraph::WaitGraph(std::vector<RankStatus> answers)
       awaited_(size(), RankSet(size())),
       waiters_(size(), RankSet(size())),
       left_(size()),
-      wildcard_waiters_(size()) {
+      wildcard_waiters_(size()),
+      view_waiters_(size()) {
   for (const Rank rank : members_of(in_state(RankStatus::State::running))) {
     reports_[rank] = Json::parse(answers_[rank].report);
     left_ |= ranks_in(reports_[rank].at("left"));
+    view_waiters_[rank] = reports_[rank].value("awaits_view", false);
+  }
+  for (const Rank rank : members_of(in_state(RankStatus::State::running))) {
     find_awaited(rank);
     for (const Rank peer : members_of(awaited_[rank])) waiters_[peer].set(rank);
   }
@@ -35,6 +39,7 @@ void WaitGraph::find_awaited(Rank rank) {
   const Json& report = reports_[rank];
   RankSet& awaited = awaited_[rank];
   awaited = ranks_in(report.at("sending_to")) | ranks_in(report.at("receiving_from"));
+  if (view_waiters_[rank]) awaited |= in_state(RankStatus::State::running) - view_waiters_;
   bool takes_any = false;
   for (const Json& operation : report.at("oldest")) {
     awaited |= ranks_in(operation.at("peers"));

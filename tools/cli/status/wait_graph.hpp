@@ -31,6 +31,8 @@ class WaitGraph {
   [[nodiscard]] const RankSet& waiters_for(Rank rank) const { return waiters_[rank]; }
   /// Those whose only receives take a message from any rank. They count as waiting for all.
   [[nodiscard]] const RankSet& wildcard_waiters() const { return wildcard_waiters_; }
+  /// Those that wait in `next_view`, and so for all running ranks that do not.
+  [[nodiscard]] const RankSet& view_waiters() const { return view_waiters_; }
   /// The oldest operation that names its peers, or else the oldest. Null if there is none.
   [[nodiscard]] const Json* blocking_operation(Rank rank) const;
   /// The age of that operation, or zero.
@@ -61,6 +63,7 @@ class WaitGraph {
   std::vector<RankSet> waiters_;
   RankSet left_;
   RankSet wildcard_waiters_;
+  RankSet view_waiters_;
 };
 
 /// In rising order.
