@@ -64,17 +64,31 @@ void succeed_to_rank(wire::Member& self, const Job& job) {
   self.generation = job.roster()[self.rank].generation + 1;
 }
 
+/// A script's next stage looks for each rank where this one last had it. So a rank that has moved
+/// to another host takes its place, and gives it up at once.
+[[noreturn]] void leave_finished_job(Joiner& joiner, Log& log, const Job& job) {
+  wire::Member& self = joiner.self;
+  insist(joiner, [&] {
+    log.append([&]() -> std::optional<Entry> {
+      const wire::Member& present = job.roster()[self.rank];
+      if (present.life == self.life && job.is_held(self.rank))
+        return Entry{Entry::Kind::finish, {self}};
+      const bool has_moved = present.endpoint.address != self.endpoint.address;
+      if (joiner.options.spare || !job.is_open(self.rank) || !has_moved) return std::nullopt;
+      succeed_to_rank(self, job);
+      return Entry{Entry::Kind::replace, {self}};
+    });
+  });
+  std::fprintf(stderr, "landfall[%u]: the job's work is done, so this process exits\n", self.rank);
+  exit_unneeded();
+}
+
 /// From this entry on, the rank's earlier processes are no longer part of the job.
 void enter(Joiner& joiner, Log& log, const Job& job, bool was_vacant) {
   wire::Member& self = joiner.self;
   insist(joiner, [&] {
     log.append([&]() -> std::optional<Entry> {
-      if (job.has_named(self.life)) return std::nullopt;
-      if (job.is_done()) {
-        std::fprintf(stderr, "landfall[%u]: the job's work is done, so this process exits\n",
-                     self.rank);
-        exit_unneeded();
-      }
+      if (job.has_named(self.life) || job.is_done()) return std::nullopt;
       if (joiner.options.spare && !job.is_open(self.rank)) throw VacancyFilled();
       if (was_vacant && job.is_held(self.rank)) report_superseded(self.rank);
       if (job.holders().size() <= (job.is_held(self.rank) ? 1 : 0)) report_end(self.rank);
@@ -82,6 +96,7 @@ void enter(Joiner& joiner, Log& log, const Job& job, bool was_vacant) {
       return Entry{Entry::Kind::replace, {self}};
     });
   });
+  if (!job.has_named(self.life)) leave_finished_job(joiner, log, job);
 }
 
 /// Makes the calls of a `RollCall`, and keeps it up with the log.

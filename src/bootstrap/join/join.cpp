@@ -128,14 +128,43 @@ std::string describe_name(const Options& options, const Directory& directory) {
       directory.assignment(options.rank) ? "LANDFALL_JOB_ID" : "folder", options.rank);
 }
 
+/// Ranks that have moved to one host may be listed with the same port. So each keeps
+/// the one that it had in the last stage. Returns whether it listens there.
+bool return_to_last_port(Joiner& joiner) {
+  const Rank rank = joiner.self.rank;
+  if (rank >= joiner.last_roster.size() || !joiner.directory.assignment(rank)) return false;
+  const wire::Endpoint last = joiner.last_roster[rank].endpoint;
+  const Endpoints listed =
+      joiner.directory.await_listing(rank, Clock::now() + std::chrono::seconds(1)).endpoints;
+  const auto is_here = [&](const wire::Endpoint& at) { return joiner.interfaces.owns(at.address); };
+  if (!is_here(last) || std::ranges::any_of(listed, is_here)) return false;
+  std::vector<Address> addresses;
+  addresses.reserve(joiner.listeners.size());
+  for (const os::Descriptor& socket : joiner.listeners)
+    addresses.push_back(local_endpoint(socket).address);
+  // Another of them may have taken that port for a moment.
+  while (joiner.self.endpoint.port != last.port) {
+    joiner.rpc.stop_serving();
+    joiner.listeners = try_listen_on_all(addresses, last.port);
+    joiner.serve_as_joining();
+    if (!joiner.listeners.empty()) break;
+    if (Clock::now() >= joiner.deadline())
+      give_up("port {} of rank {} is in use by another process", last.port, rank);
+    joiner.rpc.wait_for(std::chrono::milliseconds(20));
+  }
+  joiner.self.endpoint.port = last.port;
+  return true;
+}
+
 /// The roster with which the name was founded, perhaps just now. Empty if only a mark tells of it.
 std::optional<Roster> find_founders(Joiner& joiner, const Listener& listener, bool is_used) {
   if (joiner.options.restarted && joiner.registry != nullptr) {
     if (auto founders = joiner.registry->founders(joiner, /*must_know=*/true)) return founders;
   }
   if (is_used) return std::nullopt;
-  // Founders find each other only at the ports that the hosts file gives them.
-  if (listener.port_conflict) give_up("{}", *listener.port_conflict);
+  // Founders find each other only there, or at the ports that the hosts file gives them.
+  if (!return_to_last_port(joiner) && listener.port_conflict)
+    give_up("{}", *listener.port_conflict);
   return gather(joiner);
 }
 

@@ -83,8 +83,13 @@ void Joiner::call(Letter message, const CallHandler& handler) {
   }
   listen_for(listing.endpoints);
   if (const auto listed = directory.assignment(rank); listed && rank < last_roster.size()) {
-    const wire::Endpoint last{last_roster[rank].endpoint.address, listed->port};
-    if (std::ranges::count(listing.endpoints, last) == 0) listing.endpoints.push_back(last);
+    const wire::Endpoint& last = last_roster[rank].endpoint;
+    // A rank that has moved keeps its last port.
+    if (std::ranges::count(listing.endpoints, last.address, &wire::Endpoint::address) == 0)
+      listing.endpoints.push_back(last);
+    const wire::Endpoint as_listed{last.address, listed->port};
+    if (std::ranges::count(listing.endpoints, as_listed) == 0)
+      listing.endpoints.push_back(as_listed);
   }
   // The parent may have guessed wrongly where this host knows it.
   if (parent_endpoint && tree.is_parent_of(rank, self.rank) && !listing.endpoints.empty() &&

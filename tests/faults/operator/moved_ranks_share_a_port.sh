@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of V8 and I12. In the first of two stages, ranks 1 and 2 move from two hosts to one spare host
 # with two slots. The second stage must run. CONTROL: the hosts file gives each of them another port.
-# Known issue: 1 of 2 stages ran
 source "$(dirname "$0")/lib.sh"
 chain graph.csv 3 600
 two_stages

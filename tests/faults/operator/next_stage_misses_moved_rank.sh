@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of V8 and I12. Between two stages, rank 0 is killed and moves to the spare host. The second stage
 # must run. CONTROL: it is killed during the first stage.
-# Known issue: 1 of 2 stages ran
 source "$(dirname "$0")/lib.sh"
 chain graph.csv 3 300
 two_stages
