@@ -16,6 +16,9 @@ limit is now 66 s.
 failed, most likely since delayed acknowledgements lengthen TCP's first timeout. A deadline of a
 minute would break the promise that a lost host's ranks fail in 30 s.
 
+The first probes were killed after 4 s, and the launcher counted its looks and not the time. With 60
+tests at once on four cores, 23 of 120 runs failed. Probes now overlap, which a slow login needs too.
+
 **Cost.** Each remote rank has two more shells, each of which starts `sleep` every 2 s. Probes are 4
 s apart, so only an outage of up to 25 s is sure to cost nothing. A host that is lost while nobody
 reads its rank's output takes 66 s to fail.

@@ -28,7 +28,7 @@ class Silence : public RunOnHosts, public testing::WithParamInterface<bool> {
         errors.join()
         os._exit(far.wait()))";
     std::ofstream(file("remote"))
-        << R"(case $2 in *landfall-is-there*) [ -e "$WORK/healed" ] || exit 255;; esac
+        << R"(case $2 in *landfall-is-there*) [ -e "$WORK/healed" ] && exec sh -c "$2"; exit 255;; esac
         exec python3 "$WORK/link.py" "$2")";
   }
 

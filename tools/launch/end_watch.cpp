@@ -39,6 +39,8 @@ Clock::time_point EndWatch::look_after(const std::set<Rank>& live) {
   });
   const bool is_due = Clock::now() >= next_look_;
   if (is_due) {
+    since_last_look_ = std::min<Clock::duration>(Clock::now() - next_look_ + period, 3 * period);
+    next_look_ = Clock::now() + period;
     questions_left_ = questions_a_period;
     held_bytes_ = ranks_.held_bytes();
     std::erase_if(questions_,
@@ -63,7 +65,6 @@ Clock::time_point EndWatch::look_after(const std::set<Rank>& live) {
     }
     is_busy = is_busy || watch.bytes_to_take > 0;
   }
-  if (is_due) next_look_ = Clock::now() + period;
   return is_busy ? Clock::now() + pause_for_output : next_look_;
 }
 
@@ -94,13 +95,13 @@ void EndWatch::look_at(Rank rank, Watch& watch) {
 }
 
 void EndWatch::count_silence(Rank rank, Watch& watch) {
-  watch.silence += period;
+  watch.silence += since_last_look_;
   if (watch.silence >= longest_silence_) {
     hosts_.disconnect(rank);
     ranks_.process(rank).regard_as_ended({no_connection});
     ranks_.process(rank).signal(SIGKILL);
   } else if (!watch.is_reprieved && watch.silence >= longest_silence_ / 3 &&
-             probes_.has_answered(hosts_.probe(rank), Clock::now() - longest_silence_ / 6)) {
+             probes_.has_answered(hosts_.probe(rank), Clock::now() - longest_silence_ / 3)) {
     watch.is_reprieved = true;
     watch.silence = {};
   }

@@ -49,7 +49,7 @@ class EndWatch {
   struct Watch {
     unsigned restarts = 0;
     std::vector<Seams::Level> levels{};  ///< Of its pipes, at the last look.
-    Clock::duration silence{};  ///< Looks are counted, so that a pause here condemns no host.
+    Clock::duration silence{};
     bool is_reprieved = false;  ///< A probe has been answered since the connection fell silent.
     std::optional<Exit> farewell{};
     std::shared_ptr<Question> question{};
@@ -72,7 +72,8 @@ class EndWatch {
   std::vector<std::shared_ptr<Question>> questions_;
   std::uint64_t questions_asked_ = 0;
   Clock::time_point next_look_;
-  unsigned questions_left_ = 0;  ///< In this look.
+  Clock::duration since_last_look_{};  ///< It has a cap, so that a pause here condemns no host.
+  unsigned questions_left_ = 0;        ///< In this look.
   std::size_t held_bytes_ = 0;
 };
 

@@ -7,28 +7,35 @@
 namespace landfall::launch {
 namespace {
 
-/// It covers the first three of TCP's attempts to connect. Later ones are further apart.
-constexpr std::chrono::milliseconds time_for_a_probe{3900};
+/// TCP's first three attempts to connect fall within this time. Later ones are further apart.
+constexpr std::chrono::milliseconds attempt_period{3900};
+/// They overlap, since a login may be slow.
+constexpr std::size_t most_attempts = 3;
 
 }  // namespace
 
 bool HostProbes::has_answered(const Command& command, Clock::time_point since) {
   const auto file = guardian_.scratch() / fmt::format("probe.{}", probes_.size());
   Probe& probe = probes_.try_emplace(command, Probe{file}).first->second;
-  if (probe.process && contents_of(probe.answer).find(keeper::is_there) != std::string::npos) {
-    probe.answered_at = probe.began_at;
+  if (probe.began_at < since) {
+    probe.attempts.clear();
+  } else if (!probe.attempts.empty() &&
+             contents_of(probe.answer).find(keeper::is_there) != std::string::npos) {
+    probe.answered_at = Clock::now();
     std::erase_if(lingering_, [](const auto& process) { return process->own_exit().has_value(); });
-    lingering_.push_back(std::move(probe.process));
+    for (auto& attempt : std::exchange(probe.attempts, {}))
+      lingering_.push_back(std::move(attempt));
   }
   if (probe.answered_at > since) return true;
-  if (Clock::now() - probe.began_at < time_for_a_probe) return false;
-  probe.process.reset();
-  std::filesystem::remove(probe.answer);
+  if (Clock::now() - probe.began_at < attempt_period) return false;
+  if (probe.attempts.empty()) std::filesystem::remove(probe.answer);
+  if (probe.attempts.size() == most_attempts) probe.attempts.erase(probe.attempts.begin());
+  probe.attempts.push_back(
+      std::make_unique<Process>(ProcessSpec{.command = command,
+                                            .output = probe.answer,
+                                            .errors = "/dev/null",
+                                            .registry = guardian_.registry()}));
   probe.began_at = Clock::now();
-  probe.process = std::make_unique<Process>(ProcessSpec{.command = command,
-                                                        .output = probe.answer,
-                                                        .errors = "/dev/null",
-                                                        .registry = guardian_.registry()});
   return false;
 }
 

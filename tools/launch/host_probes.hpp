@@ -9,21 +9,22 @@
 
 namespace landfall::launch {
 
-/// Asks silent hosts over new connections, one at a time for each. After an outage, TCP may take
+/// Asks silent hosts over new connections. After an outage, TCP may take
 /// as long again to send anything on the old ones.
 class HostProbes {
  public:
   explicit HostProbes(const Guardian& guardian) : guardian_(guardian) {}
 
   /// `command` runs `keeper::probe` on the host. Call this about once a second until it is true.
+  /// Only what has happened after `since` counts.
   bool has_answered(const Command& command, Clock::time_point since);
 
  private:
   struct Probe {
     std::filesystem::path answer;
-    std::unique_ptr<Process> process{};
+    std::vector<std::unique_ptr<Process>> attempts{};  ///< Oldest first.
     Clock::time_point began_at{};
-    Clock::time_point answered_at{};  ///< When the last one that was answered began.
+    Clock::time_point answered_at{};
   };
 
   const Guardian& guardian_;
