@@ -192,8 +192,8 @@ void read_name(Options& options) {
     options.stage = stage->value;
   } else if (is_child_of_a_rank()) {
     options.stage.reset();
-    // A lone rank has nobody to meet, so each program of its script can be a job of its own.
-    if (options.size == 1) options.stage = fmt::format("{:016x}", random_value<std::uint64_t>());
+    if (options.size == 1)
+      options.stage = fmt::format("{}{:016x}", unnamed_stage, random_value<std::uint64_t>());
   }
 }
 

@@ -7,6 +7,10 @@ namespace landfall::bootstrap {
 /// this one. False for ranks that are started by hand.
 bool is_child_of_a_rank();
 
+/// A lone rank has nobody to meet, so each program of its script can be a job of its own. The stage
+/// that it gets starts with this.
+inline constexpr const char* unnamed_stage = "unnamed-program-";
+
 /// A launcher leaves a file of this name open in each rank. A container that hides the launcher's
 /// process and variables still passes that on.
 inline constexpr const char* rank_mark = "landfall-rank";

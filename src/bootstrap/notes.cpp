@@ -45,10 +45,11 @@ Notes Notes::parse(std::string_view text) {
 }
 
 void begin_notes(std::uint64_t life, bool is_alone) {
+  if (is_alone) return;  // It may be a tool that a rank runs, which does not speak for that rank.
   path = std::getenv(notes_variable);  // NOLINT(concurrency-mt-unsafe): we never set one
   own_life = life;
   own_sum = 0;
-  if (!is_alone) leave_note(Note::joined);
+  leave_note(Note::joined);
 }
 
 void leave_note(Note note) {

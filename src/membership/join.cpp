@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "bootstrap/failure.hpp"
+#include "bootstrap/launched.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
 #include "membership/abort.hpp"
@@ -19,6 +20,12 @@ using bootstrap::Joiner;
 
 /// For a stage that has yet to start.
 void follow(const Job& earlier, Joiner& joiner) {
+  if (joiner.options.restarted && earlier.size() == 1 &&
+      joiner.options.stage.value_or("").starts_with(bootstrap::unnamed_stage)) {
+    bootstrap::give_up(
+        "rank 0 was restarted, but its job has ended. If this is a later program of a script, give "
+        "each a LANDFALL_STAGE");
+  }
   joiner.last_roster = earlier.roster();
   for (const wire::Member& place : earlier.roster()) {
     if (!place.is_vacancy() || earlier.is_open(place.rank)) continue;

@@ -122,7 +122,7 @@ TEST_F(RunOnHosts, TellsSshToNoticeAHostThatHasDied) {
                 R"(export PATH="$WORK:$PATH" LANDFALL_PEER_TIMEOUT=1min)"),
             0);
   EXPECT_THAT(output(), ElementsAre("[0] -o BatchMode=yes -o ServerAliveInterval=60 -o "
-                                    "ServerAliveCountMax=10 -o ConnectTimeout=300 127.0.0.2"));
+                                    "ServerAliveCountMax=25 -o ConnectTimeout=300 127.0.0.2"));
 }
 
 TEST_F(RunOnHosts, PassesArgumentsInALineThatCshTakesToo) {

@@ -60,12 +60,12 @@ TEST_P(Silence, OfTheLauncherHasAHostEndItsRanks) {
 
 TEST_P(Silence, OfAHostFailsItsRanksAndTheirRestartsGetANewConnection) {
   start_and_cut({"cut-up"}, {"--restart"});
-  ASSERT_TRUE(eventually([&] { return exists(file("restarted")); })) << errors();
+  ASSERT_TRUE(eventually([&] { return errors().find("with code 255") != std::string::npos; }));
   expect_the_deadline();
+  ASSERT_TRUE(eventually([&] { return exists(file("restarted")); })) << errors();
   remove(file("cut-up"));
   std::ofstream(file("over")).close();
   EXPECT_EQ(finish(), 0);
-  EXPECT_THAT(errors(), HasSubstr("exited with code 255"));
 }
 
 TEST_P(Silence, ThatOutlastsAShortOutageEndsNothing) {

@@ -180,6 +180,7 @@ TEST(GraphFile, ACommaThatMayGroupThousandsIsRefused) {
 TEST(GraphFile, ACommaThatCannotGroupThousandsPartsTwoFields) {
   const Graph meant = graph_of("500,0,1,1,\n1,0,5,64,500\n");
   EXPECT_EQ(meant.task(1).bytes, 64);
+  EXPECT_EQ(graph_of("1,1,500,4096,,\n2,2,500,4096,1,\n").task(1).rank, 2);
   EXPECT_EQ(graph_of("500,0,1,1,,\n1,0,5,64,500,\n"), meant);
   EXPECT_EQ(graph_of("0,0,1,1,\n1,0,5,64,0,\n"), graph_of("000,0,1,1,\n001,0,5,64,000\n"));
 }

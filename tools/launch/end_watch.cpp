@@ -87,8 +87,7 @@ void EndWatch::look_at(Rank rank, Watch& watch) {
   const bool is_silent = levels == watch.levels &&
                          std::ranges::none_of(levels, &Seams::Level::is_full) &&
                          !ranks_.last_pulse_of(rank).empty();
-  if (!is_silent) watch.silence = {};
-  watch.is_reprieved = watch.is_reprieved && is_silent;
+  if (!is_silent) watch.silence = watch.excused = {};
   watch.levels = std::move(levels);
   if (is_stuck && !watch.farewell) ask_host(rank, watch);
   if (is_silent) count_silence(rank, watch);
@@ -100,10 +99,9 @@ void EndWatch::count_silence(Rank rank, Watch& watch) {
     hosts_.disconnect(rank);
     ranks_.process(rank).regard_as_ended({no_connection});
     ranks_.process(rank).signal(SIGKILL);
-  } else if (!watch.is_reprieved && watch.silence >= longest_silence_ / 3 &&
+  } else if (watch.excused < 4 * longest_silence_ && watch.silence >= longest_silence_ / 3 &&
              probes_.has_answered(hosts_.probe(rank), Clock::now() - longest_silence_ / 3)) {
-    watch.is_reprieved = true;
-    watch.silence = {};
+    watch.excused += std::exchange(watch.silence, {});
   }
 }
 

@@ -50,7 +50,7 @@ class EndWatch {
     unsigned restarts = 0;
     std::vector<Seams::Level> levels{};  ///< Of its pipes, at the last look.
     Clock::duration silence{};
-    bool is_reprieved = false;  ///< A probe has been answered since the connection fell silent.
+    Clock::duration excused{};  ///< Earlier silence, after which a probe was answered.
     std::optional<Exit> farewell{};
     std::shared_ptr<Question> question{};
     Clock::time_point ask_from{};

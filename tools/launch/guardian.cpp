@@ -29,26 +29,26 @@ remove() {
   }
   rm -rf -- "$1" && { [ ! "$2" -ef . ] || rmdir -- "$2"; }
 }
-remove "$@" || { sleep 1; remove "$@"; }
+remove "$@" || { sleep 1; remove "$@"; } || [ -z "$2" ] || : >left-by-landfall
 )";
 
-/// That is what an earlier launcher leaves of its folder.
-bool holds_only_checkpoints(const fs::path& folder) {
-  bool has_one = false;
+/// Whether it holds only the checkpoints that an earlier launcher has left in a folder of its own.
+bool is_left_over(const fs::path& folder) {
+  const fs::path mark = folder / "left-by-landfall";
+  if (!exists(mark)) return false;
   for (fs::recursive_directory_iterator entry(folder), end; entry != end; ++entry) {
     if (entry->path().filename().string().starts_with("checkpoint-")) {
-      has_one = true;
       entry.disable_recursion_pending();
-    } else if (!is_directory(entry->symlink_status())) {
+    } else if (!is_directory(entry->symlink_status()) && entry->path() != mark) {
       return false;
     }
   }
-  return has_one;
+  return true;
 }
 
 /// Returns false if the folder is the user's.
 bool make_job_dir(const fs::path& folder) {
-  if (fs::is_directory(folder)) return holds_only_checkpoints(folder);
+  if (fs::is_directory(folder)) return is_left_over(folder);
   const std::string action = "make the job folder " + folder.string();
   checked(::mkdir(folder.c_str(), S_IRWXU), action.c_str());
   return true;
@@ -62,7 +62,7 @@ os::Descriptor claim_job_dir(const fs::path& folder) {
     throw std::invalid_argument(
         fmt::format("the job folder {} {}: name a new one", folder.string(), why));
   };
-  if (!fs::is_empty(folder) && !holds_only_checkpoints(folder)) refuse("is not empty");
+  if (!fs::is_empty(folder) && !is_left_over(folder)) refuse("is not empty");
   if (::flock(claim.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
     refuse("is in use by another job");
   return claim;

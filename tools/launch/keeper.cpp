@@ -36,9 +36,12 @@ constexpr const char* servant =
     R"sh([ "$process" = "$keeper" ] || kill -s KILL "$process"; done; )sh"
     R"sh(kill -s CONT "$keeper";; esac; }; )sh"
     R"sh(end() { pass_on KILL; rm -r "$folder"; kill -s KILL 0; }; )sh"
-    // It runs all the time, so unlike `list` it starts no process.
+    // It runs all the time, so unlike `list` it starts no process. A child counts only if
+    // it has a node, since a rank that works may keep another child stopped.
     R"sh(is_stopped() { for process; do children=; read -r line <"/proc/$process/stat" && )sh"
-    R"sh(case $line in *") T "*) return 0;; esac; )sh"
+    R"sh(case $line in *") T "*) [ "$process" = "$rank" ] && return 0; )sh"
+    R"sh(for name in "/proc/$process/task/"*/comm; do )sh"
+    R"sh(read -r name <"$name" && [ "$name" = lf-control ] && return 0; done;; esac; )sh"
     R"sh(read -r children <"/proc/$process/task/$process/children"; )sh"
     R"sh(is_stopped $children && return 0; done; return 1; }; )sh"
     // It must not outlive the keeper, whose number may soon be another's. Only that holds the pipe.
@@ -68,6 +71,8 @@ constexpr const char* script =
     R"sh((umask 077; until read -r _ text _ || exit; [ "$text" = . ]; do )sh"
     R"sh(echo "$text"; done >"$folder/text"; base64 -d "$folder/text" >"$file") || )sh"
     R"sh({ rm -r "$folder"; exit 1; }; done; )sh"
+    // A terminal would mix the echo of each pulse into the rank's lines.
+    R"sh([ -t 0 ] && stty -echo; )sh"
     R"sh(export LANDFALL_NOTES="$folder/notes"; )sh"
     R"sh([ "$LANDFALL_SIZE" = 1 ] || exec 9>"$folder/landfall-rank"; )sh"
     // An earlier process of this rank may have outlived its connection, and would hold its port.

@@ -192,7 +192,7 @@ std::unique_ptr<Agents> start_agents(const RemoteJobSpec& spec, std::vector<Host
 
 Command default_remote_start() {
   // A host that has died never closes or takes a connection. Once ssh has connected, it must not
-  // give up before the launcher does, whose probe may double the time.
+  // give up before the launcher does, whose probes may make that five times as long.
   const auto seconds = keeper::longest_silence().count() / 5;
   return {"ssh",
           "-o",
@@ -200,7 +200,7 @@ Command default_remote_start() {
           "-o",
           fmt::format("ServerAliveInterval={}", seconds),
           "-o",
-          "ServerAliveCountMax=10",
+          "ServerAliveCountMax=25",
           "-o",
           fmt::format("ConnectTimeout={}", 5 * seconds)};
 }

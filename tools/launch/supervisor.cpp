@@ -168,10 +168,12 @@ class Supervisor {
     if (live_.size() + left_out_.size() == ranks_.size() || Clock::now() < next_look_for_stops_)
       return;
     next_look_for_stops_ = Clock::now() + stop_period;
-    const auto groups = end_watch_ ? std::set<pid_t>() : groups_with_a_stopped_process();
+    const auto groups =
+        end_watch_ ? std::set<pid_t>() : groups_with_a_stopped_process(/*must_have_a_node=*/true);
     const bool are_all_stopped = std::ranges::all_of(live_, [&](Rank rank) {
-      return end_watch_ ? end_watch_->is_stopped(rank)
-                        : groups.contains(ranks_.process(rank).pid());
+      return end_watch_
+                 ? end_watch_->is_stopped(rank)
+                 : ranks_.process(rank).stopped() || groups.contains(ranks_.process(rank).pid());
     });
     stopped_for_ = are_all_stopped ? stopped_for_ + stop_period : Clock::duration{};
     // A host's word may be a few seconds old.

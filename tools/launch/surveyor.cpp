@@ -51,9 +51,18 @@ std::chrono::milliseconds longest_peer_timeout_in(const Json& reports) {
   return longest > 0ms ? longest : bootstrap::peer_timeout_from_environment();
 }
 
+bool has_a_node(const std::filesystem::path& process) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(process / "task", error), end; thread != end;
+       thread.increment(error)) {
+    if (contents_of(thread->path() / "comm") == "lf-control\n") return true;
+  }
+  return false;
+}
+
 }  // namespace
 
-std::set<pid_t> groups_with_a_stopped_process() {
+std::set<pid_t> groups_with_a_stopped_process(bool must_have_a_node) {
   std::set<pid_t> groups;
   std::error_code error;
   // The /proc of another namespace numbers processes otherwise.
@@ -66,7 +75,9 @@ std::set<pid_t> groups_with_a_stopped_process() {
     char state = 0;
     pid_t parent = 0;
     pid_t group = 0;
-    if (after_name >> state >> parent >> group && state == 'T') groups.insert(group);
+    if (after_name >> state >> parent >> group && state == 'T' &&
+        (!must_have_a_node || has_a_node(*entry)))
+      groups.insert(group);
   }
   return groups;
 }

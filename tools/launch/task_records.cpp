@@ -70,11 +70,9 @@ bool record_failure(const fs::path& job_dir, Rank task, int status, const std::s
 }
 
 JobStatus status_of_tasks(const fs::path& job_dir, int step_status) {
-  std::vector<Ending> failures = recorded_failures(job_dir);
-  if (failures.empty() && step_status == 0) return {};
   membership::Log log(membership::storage_in_folder(job_dir));
   log.refresh();
-  if (step_status == 0) return status_of(failures, log);
+  if (step_status == 0) return status_of(recorded_failures(job_dir), log);
   return {log.abort() ? static_cast<int>(log.abort()->number) : step_status};
 }
 

@@ -230,7 +230,10 @@ class Parser {
     if (csv_.width() <= width_) return;
     const auto pair =
         std::ranges::adjacent_find(csv_.fields(), std::bind_front(&Parser::are_one_number, this));
-    if (pair == csv_.fields().end()) {
+    // With one field fewer, the row must still have all its numbers.
+    const std::size_t last =
+        std::max({layout_[task_id], layout_[rank], layout_[work_us], layout_[bytes]});
+    if (pair == csv_.fields().end() || csv_.fields().size() < last + 2) {
       plain_widths_.insert(csv_.width());
     } else {
       doubtful_lines_.emplace(csv_.width(), csv_.line());

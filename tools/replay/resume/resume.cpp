@@ -140,7 +140,6 @@ class Resumer {
   /// It comes before the final commit, after which a kill is excused. A failure waits until then,
   /// so that the other ranks finish theirs.
   void write_trace() {
-    if (options_.trace_path.empty()) return;
     try {
       turn_->attempt.write_trace();
     } catch (const std::exception&) {
