@@ -15,7 +15,7 @@ another has run. (7) A job of one leaves no notes. (8) The host turns echo off. 
 two minutes, and ssh's own limit is 156 s. These replace what the entries operator 1 and 4, and user
 1 and 6, say.
 
-**Test.** That test's nine scripts.
+**Test.** The scripts of tests/faults/statuses.
 
 **Cost.** A lone rank behind a wrapper needs `--stage` to outlive a kill after its final commit. A
 dead connection to a host that answers probes takes 150 s to fail, and so does a lost host whose
