@@ -6,6 +6,6 @@
 
 **Fix.** It does.
 
-**Test.** tests/faults/blocks/early_get_loses_priority.sh.
+**Test.** tests/faults/blocks/waiting_ask_loses_priority.sh.
 
 **Cost.** Up to 8 bytes for each waiting ask.

@@ -22,7 +22,7 @@ Each showed in 4 of 4 runs, and its control held in 3 of 3.
   two `buffer_follows` posts, for a row and a column that start at one element, and for receives from two different sets of sources.
 - Rule: compare all pieces, strides and sources, or let only a post with one piece and one peer be repeated.
 
-## 4. early_get_loses_priority.sh (store 11, which is half fixed; the release has it too)
+## 4. waiting_ask_loses_priority.sh (store 11, which is half fixed; the release has it too)
 - At 100 Mbit/s, a rank posts a get of priority 1000 and 40,000 of priority 0, all of 4 KiB. The owner then publishes the blocks, the
   urgent one last. It ends after all the others, 11.5 s after the moment at which the control posts it. The control's takes 0.2 s.
 - Cause: src/store/directory.cpp:33 keeps no priority for a waiting ask, so :10 grants it at priority 0.

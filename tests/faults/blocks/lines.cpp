@@ -32,21 +32,6 @@ void keep_getting(const Store& store, BlockKey key) {
   store.get(0, key, again, {.priority = 1});
 }
 
-// Rank 1 keeps 40,000 gets of 4 KiB pending at priority 1. One of priority 1000 waits for its key.
-void early_get(Node& node) {
-  Store store(node.channel(1));
-  const Bytes block(4096, 3);
-  for (long key = 0; key < 40000 && !node.rank(); ++key) store.publish(key, block, ignore);
-  if (node.rank() && !control) get_special(store, 1000);
-  inspect(store), meet(node);
-  for (long key = 0; key < 40000 && node.rank(); ++key) keep_getting(store, key);
-  pause_for(2);
-  if (!node.rank()) return store.publish(special, block, ignore), pause_for(100);
-  pause_for(0.3);
-  if (control) get_special(store, 1000);
-  judge_special("the urgent get");
-}
-
 // COUNT BYTES: rank 1 gets COUNT tiles at priority 0, as many at 1, and then 64 KiB at 1000.
 void third_priority(Node& node) {
   const long count = argument(1);
@@ -97,8 +82,7 @@ void shared_prefix(Node& node) {
 }
 
 int main(int, char** argv) {
-  return run_case(argv, {{"early_get", early_get},
-                         {"third_priority", third_priority},
+  return run_case(argv, {{"third_priority", third_priority},
                          {"slow_blocks", slow_blocks},
                          {"shared_prefix", shared_prefix}});
 }
