@@ -17,7 +17,7 @@ Result block_on(Post post) {
   post([promise = std::move(promise)](Result result) mutable {
     promise.set_value(std::move(result));
   });
-  detail::WaitObserver::wait_for(future);
+  WaitObserver::wait_for(future);
   return future.get();
 }
 

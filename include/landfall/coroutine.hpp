@@ -50,7 +50,7 @@ class [[nodiscard]] Pending {
     if (state_->other_side_came && state_->leave_unheard) {
       std::exchange(state_->leave_unheard, {})();
     } else if (id_ != OperationId::none && !(state_->other_side_came && state_->result.ok())) {
-      state_->release_drains = detail::disown(origin_, id_);
+      state_->release_drains = disown(origin_, id_);
     }
   }
 
@@ -89,7 +89,7 @@ class [[nodiscard]] Pending {
     }
 
     void operator()(Completion done) {
-      if (!done.ok()) state_->leave_unheard = detail::keep_unheard(done.error);
+      if (!done.ok()) state_->leave_unheard = keep_unheard(done.error);
       state_->result = std::move(done);
       std::exchange(state_, nullptr)->finish();
     }
@@ -131,7 +131,7 @@ inline Pending async_send(const Channel& channel, Rank destination, Tag tag, Con
       [&](Callback done) {
         return channel.send(destination, tag, block, std::move(done), options);
       },
-      detail::origin_of(channel));
+      origin_of(channel));
 }
 
 inline Pending async_receive(const Channel& channel, Sources sources, Tag tag, MutableBuffer buffer,
@@ -140,7 +140,7 @@ inline Pending async_receive(const Channel& channel, Sources sources, Tag tag, M
       [&](Callback done) {
         return channel.receive(std::move(sources), tag, buffer, std::move(done), options);
       },
-      detail::origin_of(channel));
+      origin_of(channel));
 }
 
 inline Pending async_barrier(Collectives& group) {

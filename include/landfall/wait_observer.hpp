@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace landfall::detail {
+namespace landfall {
 
 /// While it lives, it hears when its thread sleeps in `block_on`. So a ready queue can tell a
 /// worker that waits for a callback from one that is merely slow.
@@ -33,4 +33,4 @@ class [[gnu::visibility("default")]] WaitObserver {
   WaitObserver* outer_ = std::exchange(innermost_, this);
 };
 
-}  // namespace landfall::detail
+}  // namespace landfall

@@ -205,8 +205,6 @@ std::shared_ptr<void>& store_state_of(const Channel& channel) {
   return Inside::core_of(channel)->store_state;
 }
 
-Origin origin_of(const Channel& channel) { return {Inside::core_of(channel).get(), channel.id()}; }
-
 Sources members_of(const Channel& channel) { return Inside::core_of(channel)->members(); }
 
 std::uint32_t generation_of(const Channel& channel) { return Inside::core_of(channel)->generation; }
@@ -216,6 +214,10 @@ std::shared_ptr<void>& collectives_state_of(const Channel& channel) {
 }
 
 }  // namespace detail
+
+detail::Origin origin_of(const Channel& channel) {
+  return {Inside::core_of(channel).get(), channel.id()};
+}
 
 Rank Channel::rank() const { return core_->rank; }
 Rank Channel::size() const { return core_->size; }

@@ -38,6 +38,12 @@ void tell_of_failure(std::shared_ptr<protocol::UnheardFailures> unheard, Channel
 
 void forget_origin() { exchange_origin(nullptr); }
 
+}  // namespace landfall::detail
+
+namespace landfall {
+
+using namespace detail;
+
 Function<void()> keep_unheard(const Error& failure) {
   const Teller* const origin = exchange_origin(nullptr);
   if (origin == nullptr || !origin->unheard || failure.code == ErrorCode::cancelled) return {};
@@ -66,4 +72,4 @@ Function<void(Error)> disown(Origin origin, OperationId operation) noexcept try 
   return {};  // `keep_unheard` still applies.
 }
 
-}  // namespace landfall::detail
+}  // namespace landfall

@@ -16,7 +16,7 @@ namespace detail {
 
 /// An `async_node` drops what no successor takes, and the program would go on as after a success.
 inline void report_dropped(const Error& failure) {
-  if (auto leave_to_a_drain = landfall::detail::keep_unheard(failure)) return leave_to_a_drain();
+  if (auto leave_to_a_drain = landfall::keep_unheard(failure)) return leave_to_a_drain();
   const ErrorCode code = failure.code;
   if (code == ErrorCode::revoked || code == ErrorCode::cancelled || code == ErrorCode::closed)
     return;

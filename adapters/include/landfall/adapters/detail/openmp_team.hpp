@@ -120,7 +120,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     stand_in.reset();
     has_lost_its_queue_ = true;
     // A callback or exit() cannot wait for the spares, since they may be waiting for the caller.
-    if (!landfall::detail::WaitObserver::is_on_this_thread() && !exits_under_a_node())
+    if (!landfall::WaitObserver::is_on_this_thread() && !exits_under_a_node())
       spares_.wait_for_all();
     watchdog_.stop();
   }
@@ -129,7 +129,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   using Watchdog = landfall::detail::Watchdog;
 
   /// What the calling thread is, except while it sleeps in `block_on`.
-  class Role final : landfall::detail::WaitObserver {
+  class Role final : landfall::WaitObserver {
    public:
     struct Kind {
       bool is_member = false;
