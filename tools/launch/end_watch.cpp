@@ -91,6 +91,13 @@ void EndWatch::look_at(Rank rank, Watch& watch) {
   watch.levels = std::move(levels);
   if (is_stuck && !watch.farewell) ask_host(rank, watch);
   if (is_silent) count_silence(rank, watch);
+  // A full pipe would hide an outage, after which only a probe keeps the host from ending the rank.
+  watch.stuck_for = is_stuck ? watch.stuck_for + since_last_look_ : Clock::duration{};
+  if (watch.stuck_for >= longest_silence_ / 3) answers_probes(rank);
+}
+
+bool EndWatch::answers_probes(Rank rank) {
+  return probes_.has_answered(hosts_.probe(rank), Clock::now() - longest_silence_ / 3);
 }
 
 void EndWatch::count_silence(Rank rank, Watch& watch) {
@@ -100,7 +107,7 @@ void EndWatch::count_silence(Rank rank, Watch& watch) {
     ranks_.process(rank).regard_as_ended({no_connection});
     ranks_.process(rank).signal(SIGKILL);
   } else if (watch.excused < 4 * longest_silence_ && watch.silence >= longest_silence_ / 3 &&
-             probes_.has_answered(hosts_.probe(rank), Clock::now() - longest_silence_ / 3)) {
+             answers_probes(rank)) {
     watch.excused += std::exchange(watch.silence, {});
   }
 }

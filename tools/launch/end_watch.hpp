@@ -50,7 +50,8 @@ class EndWatch {
     unsigned restarts = 0;
     std::vector<Seams::Level> levels{};  ///< Of its pipes, at the last look.
     Clock::duration silence{};
-    Clock::duration excused{};  ///< Earlier silence, after which a probe was answered.
+    Clock::duration excused{};    ///< Earlier silence, after which a probe was answered.
+    Clock::duration stuck_for{};  ///< For how long one of its pipes has been full.
     std::optional<Exit> farewell{};
     std::shared_ptr<Question> question{};
     Clock::time_point ask_from{};
@@ -59,6 +60,7 @@ class EndWatch {
 
   void look_at(Rank rank, Watch& watch);
   void count_silence(Rank rank, Watch& watch);
+  bool answers_probes(Rank rank);
   void ask_host(Rank rank, Watch& watch);
   static void take_answer(Watch& watch);
   void take_output(Rank rank, Watch& watch);

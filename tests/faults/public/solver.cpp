@@ -145,7 +145,7 @@ void farm(const Node& node) {
     const Channel channel = view.channel();
     for (char task[8]{};;) {
       if (self == 1 && exists("fail")) throw std::runtime_error("cannot read my input");
-      if (exists(("leave." + to_string(self)).c_str())) std::exit(0);
+      if (exists("leave." + to_string(self))) std::exit(0);
       if (self == 0) {
         const Completion asked =
             block_on([&](auto then) { channel.receive(Sources::any(), 1, task, std::move(then)); });

@@ -138,7 +138,7 @@ void urgent_get(Node& node) {
   pause_for(3);
   const double began = now();
   const long before = tally.good;
-  AWAIT(store.get(0, count, [then = THEN](Completion done, Pinned) mutable { then(done); },
+  AWAIT(store.get(0, count, [then = THEN](Completion done, const Pinned&) mutable { then(done); },
                   {.priority = 1000}));
   judge(
       now() - began < 3,
