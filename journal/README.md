@@ -136,6 +136,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Fault scripts whose outcome changed](scripts-that-changed.md)
 - [The checks after the last fixes](last-checks.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [What the fixes of 0.5 cost](cost-of-0.5.md)
 
 ## Bugs
 
