@@ -1,8 +1,10 @@
 # What the fixes of 0.5 cost
 
-The main job takes as long as before, and no row is a loss by [the gate's rule](../docs/gate.md#reading-the-table).
-Two small costs showed in both series: `popular-tiles` takes 6 to 7% longer, and a commit to a log in a folder
-4 to 5% longer. Their causes were not traced, and nothing was tuned.
+The gate's seismic jobs take as long as before. Two costs stand out. `popular-tiles` takes 6 to 7% longer, which on
+8ffd00da is a loss by [the gate's rule](../docs/gate.md#reading-the-table), though without its two confirming runs.
+A commit to a log in a folder takes 4 to 5% longer. Some other medians were worse in both series, within overlapping
+ranges, such as `chain-record` by 3 to 4%, the new graph without checkpoints by 2%, and a record's p99 in `tiles-10g`.
+No cause was traced, and nothing was tuned.
 
 Each series ran the release, c8457b1c, and a later commit alternately, three times each with no warm-up, on a fresh
 virtual machine with 32 cores of AMD EPYC that ran nothing else. A cell has the median and the range, and so all three
