@@ -16,3 +16,8 @@ private layout, and is still refused with a message.
 gave it up for the reason above.
 
 **Cost.** A pause of about a second when all threads begin to wait.
+
+**Undone.** This is open again. Two model-made tests in a row found callbacks that were only slow, yet passed
+for waiting ([runtimes](../finds/runtimes.md), [endings](../finds/endings.md)). Another then ran inside them or
+under their thread's index, which gave wrong sums in programs that 0.4 ran rightly. That is worse than the hang.
+The attempt and its tests are in [onetbb-spare-threads.patch](../patches/onetbb-spare-threads.patch).

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A1: a model-made test of a callback that takes a stream from a socket for 8 s.
 # CONTROL=1: the socket stays silent for as long.
-# Known issue: scratch space overwritten
 # Busy: The reader must get enough of a core.
 source "$(dirname "$0")/../store/lib.sh"
 build arena_io -ltbb

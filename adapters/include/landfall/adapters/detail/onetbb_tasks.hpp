@@ -5,8 +5,8 @@
 // any two others, also while they wait inside one.
 //
 // A runner starts no job inside another, nor on a stack that is half used. But jobs may be what
-// everything waits for. So the first rule gives way when all threads wait, and the second once jobs
-// are overdue. That is a "stall".
+// everything waits for. So once they are overdue, such a thread moves to a new stack. That is a
+// "stall". The first rule never gives way: the outer job may only be slow, and share its state.
 #pragma once
 
 #include <oneapi/tbb/flow_graph.h>
@@ -25,14 +25,12 @@
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <thread>
 #include <utility>
 
 #include "landfall/adapters/detail/busy_time.hpp"
 #include "landfall/adapters/detail/onetbb_cores.hpp"
 #include "landfall/adapters/detail/onetbb_exit.hpp"
-#include "landfall/adapters/detail/onetbb_spares.hpp"
 #include "landfall/adapters/detail/stack.hpp"
 #include "landfall/adapters/detail/waiting_jobs.hpp"
 #include "landfall/adapters/detail/watchdog.hpp"
@@ -53,7 +51,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
       start_runner(way);
     });
     tbb::flow::make_edge(*signals_, *runners_);
-    watchdog_.start([this] { return look(); });
+    watchdog_.start([this] { look(); });
     ExitGuard::watch_for_a_queue();
     const unsigned threads = std::min<std::size_t>(
         arena_.max_concurrency(),
@@ -67,7 +65,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
   /// caller would pass on its isolation to the tasks, and its blocked signals to new workers.
   void push(Batch batch) noexcept override {
     jobs_.push(std::move(batch));
-    spares_.are_needed() ? watchdog_.look_now() : watchdog_.notice();
+    watchdog_.notice();
     if ((is_enqueued_ && is_runner_due_) || is_wake_due_.exchange(true)) return;
     if (!relaying_) return run();
     relay_->push(Batch(this));
@@ -81,7 +79,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
 
   void confine_workers(std::span<const unsigned> cores) override {
     std::call_once(is_confined_, [&] { confinement_.emplace(arena_, cores); });
-    watchdog_.confine(cores);  // Spare threads get their cores from it.
+    watchdog_.confine(cores);
   }
 
   /// Whether the calling thread is inside one of these tasks.
@@ -102,10 +100,8 @@ class ArenaTasks final : public ReadyQueue, private Job {
     relaying_ = false;
     do {
       graph_->wait_for_all();  // Callbacks that started earlier may still be using the relay.
-      spares_.wait_for_all();
     } while (jobs_.size() > 0);
     end_relay();
-    spares_.wait_for_all();
     graph_->wait_for_all();
     stop_waking();
     graph_->wait_for_all();
@@ -156,9 +152,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
 
   struct Runner {
     std::thread::id thread = std::this_thread::get_id();
-    pid_t kernel_id = this_kernel_id_;
     std::atomic<std::uint64_t> job_number{0};
-    std::uint64_t idle_job = 0;  ///< The last that was seen to wait with no task of its own left.
   };
 
   /// Wakes the arena again after a pause, for jobs that a thread has left waiting.
@@ -211,21 +205,17 @@ class ArenaTasks final : public ReadyQueue, private Job {
   }
 
   /// On the watchdog.
-  bool look() {
-    const auto waited = watchdog_.waited();
-    const bool is_urgent = spares_.look(waited);  // First, since a woken thread seems to work.
-    if (waited >= Watchdog::tick) {
+  void look() {
+    if (watchdog_.waited() >= Watchdog::tick) {
       is_passed_over_ = unstarted_ > 0;
       wake_unless_stopped();
     }
-    return is_urgent;
   }
 
   /// It leaves the jobs to the runner, since a thread takes no signal while it is inside one. But a
   /// stream of the program's own tasks with priorities can keep that runner from starting.
   Way take_signal(Way way) {
     if (way == Way::ahead_of_tasks) is_runner_due_ = false;
-    spares_.note_reached();
     if (is_passed_over_ && unstarted_ == 0) is_passed_over_ = false;
     if (is_passed_over_) start_runner(way);
     ++unstarted_;
@@ -240,12 +230,11 @@ class ArenaTasks final : public ReadyQueue, private Job {
     if (jobs_.size() == 0 && way != Way::below_a_job) return;
     const void* const frame = __builtin_frame_address(0);
     const Clock::time_point now = Clock::now();
-    const Place place = find_place(frame, way, now);
+    const Place place = find_place(frame, now);
     if (jobs_.size() == 0 || (way != Way::when_idle && now < pause_ends_ && remind())) return;
     if (place.is_inside_a_job || place.is_half_used) {
       // Without a relay, a job that lies below takes the others when it ends.
       if (!place.may_be_used && (remind() || place.is_inside_a_job)) return;
-      if (place.is_inside_a_job) nesting_ends_ = now + Watchdog::patience;
       stall_ends_ = now + Watchdog::patience;
       last_stalled_job_ = jobs_.pushed();
     }
@@ -267,23 +256,17 @@ class ArenaTasks final : public ReadyQueue, private Job {
     bool may_be_used;
   };
 
-  Place find_place(const void* frame, Way way, Clock::time_point now) {
+  Place find_place(const void* frame, Clock::time_point now) {
     const std::lock_guard lock(mutex_);
     const StackExtent stack = stacks_.around(frame);
     const auto above = running_.upper_bound(frame);
-    Runner* const outer =
-        above != running_.end() && stack.holds(above->first) ? &above->second : nullptr;
-    if (outer != nullptr && way == Way::below_a_job) outer->idle_job = outer->job_number;
-
+    const bool is_inside_a_job = above != running_.end() && stack.holds(above->first);
     const bool is_half_used = stack.is_half_used_at(frame);
     const auto waited = watchdog_.waited();
-    const bool may_nest = outer == nullptr ||
-                          (waited >= Watchdog::patience && spares_.leave_it_to_the_arena()) ||
-                          (now < nesting_ends_.load() && outer->idle_job == outer->job_number);
     // In a stall, a tick lets jobs gather, so that each does not get a stack of its own.
     const bool has_room =
         !is_half_used || waited >= (is_stalled(now) ? Watchdog::tick : Watchdog::patience);
-    return {outer != nullptr, is_half_used, may_nest && has_room};
+    return {is_inside_a_job, is_half_used, !is_inside_a_job && has_room};
   }
 
   void as_a_runner(const void* frame, const auto& work) {
@@ -296,26 +279,15 @@ class ArenaTasks final : public ReadyQueue, private Job {
     running_.erase(runner);
   }
 
-  /// False if there is no job.
-  bool run_one() {
-    Job* job = nullptr;
+  void run_one() {
     as_a_runner(__builtin_frame_address(0), [&](Runner& runner) {
-      job = jobs_.pop(&runner.job_number);
-      if (job != nullptr) run_job(*job);
+      if (Job* const job = jobs_.pop(&runner.job_number)) run_job(*job);
     });
-    return job != nullptr;
   }
 
   void run_job(Job& job) {
     job.run();
     if (context_.is_group_execution_cancelled()) refuse_the_cancel();
-  }
-
-  std::set<pid_t> threads_in_jobs() {
-    const std::lock_guard lock(mutex_);
-    std::set<pid_t> threads;
-    for (const auto& [frame, runner] : running_) threads.insert(runner.kernel_id);
-    return threads;
   }
 
   void run_jobs(Runner& runner, Clock::time_point turn_ends) {
@@ -379,7 +351,6 @@ class ArenaTasks final : public ReadyQueue, private Job {
   }
 
   static inline thread_local Clock::time_point pause_ends_{};
-  static inline thread_local const pid_t this_kernel_id_ = gettid();
 
   tbb::task_arena& arena_;
   // Isolated, because cancelling the user's tasks must not drop a completion.
@@ -408,7 +379,6 @@ class ArenaTasks final : public ReadyQueue, private Job {
   std::atomic<unsigned> unstarted_{0};  ///< Runners whose signals have been taken.
   std::atomic<bool> is_passed_over_{false};
   std::atomic<Clock::time_point> stall_ends_{};
-  std::atomic<Clock::time_point> nesting_ends_{};
   std::atomic<std::uint64_t> last_stalled_job_{0};
   std::atomic<bool> relaying_{true};
   std::atomic<bool> stopped_{false};
@@ -417,7 +387,6 @@ class ArenaTasks final : public ReadyQueue, private Job {
   // Two, so that a reminder's pause delays no wake-up.
   std::optional<ThreadPool> relay_threads_{std::in_place, 2, WorkerClass::normal};
   std::shared_ptr<ReadyQueue> relay_ = relay_threads_->shared_state();
-  Spares spares_{context_, [this] { return run_one(); }, [this] { return threads_in_jobs(); }};
   Watchdog watchdog_{jobs_};
   std::shared_ptr<ArenaTasks> self_;
   const ArenaTasks* abandoned_before_ = nullptr;

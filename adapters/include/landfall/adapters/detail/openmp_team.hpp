@@ -37,10 +37,7 @@ namespace landfall::openmp::detail {
 class Team final : public ReadyQueue, private Job, public std::enable_shared_from_this<Team> {
  public:
   explicit Team(std::shared_ptr<ReadyQueue> stand_in) : stand_in_(std::move(stand_in)) {
-    watchdog_.start([this] {
-      look();
-      return false;
-    });
+    watchdog_.start([this] { look(); });
   }
 
   void push(Batch batch) noexcept override {

@@ -24,8 +24,8 @@ class Watchdog {
   explicit Watchdog(const WaitingJobs& jobs) : jobs_(jobs) {}
   ~Watchdog() { stop(); }
 
-  /// Calls `look` on each tick while jobs wait, or after a millisecond if it has returned true.
-  void start(std::function<bool()> look) {
+  /// Calls `look` on each tick while jobs wait.
+  void start(std::function<void()> look) {
     thread_->submit([this, look = std::move(look)] { watch(look); });
   }
   void stop() {
@@ -50,16 +50,16 @@ class Watchdog {
   }
 
  private:
-  void watch(const std::function<bool()>& look) {
+  void watch(const std::function<void()>& look) {
     while (!must_stop_) {
       const std::uint64_t started = jobs_.popped();
       const bool has_jobs = jobs_.size() > 0;
-      const auto sleep = has_jobs && look() ? std::chrono::milliseconds(1) : tick;
+      if (has_jobs) look();
       const Clock::time_point from = Clock::now();
-      const bool has_slept = !wake_up_.sleep_for(sleep) && Clock::now() - from >= sleep;
+      const bool has_slept = !wake_up_.sleep_for(tick) && Clock::now() - from >= tick;
       if (jobs_.popped() != started) continue;  // Not to sleep, so that a stream wakes it seldom.
       if (has_jobs && has_slept) {
-        waited_ = waited() + sleep;
+        waited_ = waited() + tick;
         started_ = started;
       }
       is_asleep_ = true;
