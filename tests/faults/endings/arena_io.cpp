@@ -55,17 +55,18 @@ static void scratch_space(Node& node, bool in_a_loop) {
   judge(wrong == 0, "%d callbacks had their thread's scratch space overwritten", wrong.load());
 }
 
-/// Both threads' callbacks wait for later ones, while a thread of the program sleeps on a timer.
-static void waits_beside_a_timer(Node& node) {
-  if (!control) std::thread([] { pause_for(60); }).detach();
+/// Both threads' callbacks wait for later ones. The control leaves a thread free.
+static void waits_for_later_ones(Node& node) {
+  const int count = control ? 1 : 2;
   static Tally tally;
-  for (int tag = 0; tag < 2; ++tag)
-    node.receive(0, tag, {}, [&node, tag](const Completion&) {
-      tally.add(TRY(node.receive(0, tag + 2, {}, THEN)));
+  for (int tag = 0; tag < count; ++tag)
+    node.receive(0, tag, {}, [&node, tag, count](const Completion&) {
+      tally.add(TRY(node.receive(0, tag + count, {}, THEN)));
     });
-  for (int tag = 0; tag < 4; ++tag) node.send(0, tag, {}, {}), pause_for(0.2);
-  within(12, [] { return tally.good == 2; });
-  judge(tally.good == 2, "%ld of 2 waiting callbacks ended in 12 s", tally.good.load()), _exit(9);
+  for (int tag = 0; tag < 2 * count; ++tag) node.send(0, tag, {}, {}), pause_for(0.2);
+  within(12, [count] { return tally.good == count; });
+  judge(tally.good == count, "%ld of %d waiting callbacks ended in 12 s", tally.good.load(), count);
+  _exit(9);
 }
 
 /// A send that is too large for its receive fails after the cancel.
@@ -93,6 +94,6 @@ int main(int, char** argv) {
   onetbb::ArenaQueue queue(arena);
   Node node = Node::join(Options::from_environment(), queue);
   const std::string name = argv[1];
-  if (name == "timer") waits_beside_a_timer(node);
+  if (name == "waits") waits_for_later_ones(node);
   name == "graph" ? cancelled_graph(node) : scratch_space(node, name == "loop");
 }

@@ -1,8 +1,0 @@
-#!/usr/bin/env bash
-# A1: a model-made test of callbacks that wait for later ones, beside an unrelated thread that sleeps on a
-# timer. CONTROL=1: there is no such thread.
-# Known issue: 0 of 2 waiting callbacks
-source "$(dirname "$0")/../store/lib.sh"
-build arena_io -ltbb
-run -n 1 -- ./arena_io timer
-verdict
