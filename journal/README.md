@@ -329,3 +329,8 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [A replaced rank 0 put an old checkpoint over a newer one](bugs/new-tomography-stale-root.md)
 - [Under `run --hosts`, a dead rank was not noticed while its ssh lived](bugs/new-unread-output-hides-a-remote-death.md)
 - [Three interfaces whose plain use could give a wrong answer](bugs/unsafe-defaults.md)
+
+## The fixes of 0.5
+
+- [One keeper](one-keeper.md) and [a job's status](job-status.md)
+- [Checks of 0.5](checks-of-0.5.md), and the [reports of each test](finds)
