@@ -1,11 +1,13 @@
 #include "landfall/checkpoints.hpp"
 
 #include <atomic>
+#include <cstdlib>
 #include <mutex>
 
 #include "checkpoint/protocol.hpp"
 #include "landfall/block_on.hpp"
 #include "node/core.hpp"
+#include "node/exit_check.hpp"
 #include "node/inner_posts.hpp"
 #include "store/side_thread.hpp"
 
@@ -31,6 +33,10 @@ struct OwnNode : Channel {
                                    : checkpoint::crc64(std::as_bytes(std::span(self.run)));
   }
 };
+
+void prepare_to_exit() {
+  for (const auto& core : detail::living_cores()) core->prepare_to_leave();
+}
 
 }  // namespace
 
@@ -68,10 +74,10 @@ struct Checkpoints::State {
         });
   }
 
-  /// The member has taken its copies along, and only `restore` makes new ones.
+  /// The member may have failed to hand its copies over, and then only `restore` makes new ones.
   void handle_departure(std::uint64_t view) const {
     if (view != view_in_use.number() || !protocol.relies_on_copies()) return;
-    // Once both copies of a part have left, a next view could only fail the ranks that remain.
+    // Once both copies of a part have left, a next view might fail the ranks that remain.
     const auto find_loss = [&](Callback done) {
       node.core().command([pairs = protocol.copies().pairs(),
                            done = std::move(done)](protocol::Engine& engine) mutable {
@@ -109,6 +115,13 @@ Checkpoints::Checkpoints(const Channel& node, const CheckpointOptions& options)
                     "a node can have only one `Checkpoints`, since the job's log has one series of "
                     "commits: keep the first, or run the further work as another stage");
   }
+  if (!options.folder.empty()) return;
+  state_->node.core().before_leaving([weak = std::weak_ptr(state_->protocol.handover())] {
+    if (const auto handover = weak.lock()) handover->leave();
+  });
+  // The node itself closes only after static destructors, which may free buffers that are in use.
+  std::atexit(prepare_to_exit);
+  std::at_quick_exit(prepare_to_exit);
 }
 
 Checkpoints::Checkpoints(Checkpoints&& other) noexcept = default;
@@ -122,10 +135,12 @@ Checkpoints::~Checkpoints() {
   // A member that has failed is ending no last collective, so the others need not wait.
   if (view && (!is_idle || (std::uncaught_exceptions() > 0 && state_->protocol.relies_on_copies())))
     view.channel(Group::collectives_channel).revoke("a member has destroyed its checkpoints");
-  if (is_idle) return;
-  block_on<bool>([&](auto then) {
-    state_->thread.run_at({}, [then = std::move(then)]() mutable { then(true); });
-  });
+  if (!is_idle) {
+    block_on<bool>([&](auto then) {
+      state_->thread.run_at({}, [then = std::move(then)]() mutable { then(true); });
+    });
+  }
+  if (view) state_->node.core().prepare_to_leave();
 }
 
 void Checkpoints::restore(const View& view, std::vector<PartId> parts,

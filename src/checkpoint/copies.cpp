@@ -1,6 +1,7 @@
 #include "checkpoint/copies.hpp"
 
 #include "checkpoint/failure.hpp"
+#include "os/cgroups.hpp"
 
 namespace landfall::checkpoint {
 namespace {
@@ -15,15 +16,12 @@ struct Holders {
   Seat second = nobody;  ///< On another host than the first.
 };
 
-BlockKey key_of(const Label& label, PartId part) { return label.nonce + part; }
-
 /// Lends the images to the store, and takes them back even if the exchange fails.
 class Published {
  public:
-  Published(const Store& store, const Label& label, const std::map<PartId, Pinned>& images)
-      : store_(store) {
-    for (const auto& [part, image] : images) {
-      keys_.push_back(key_of(label, part));
+  Published(const Store& store, const Images& images) : store_(store) {
+    for (const auto& [name, image] : images) {
+      keys_.push_back(name.key());
       store.publish(keys_.back(), image, [kept = image](const Completion&) {});
     }
   }
@@ -53,12 +51,63 @@ std::vector<Pinned> fetch(const Group& group, std::span<const BlockName> names) 
 
 }  // namespace
 
+void Copies::add(const ImageName& name, Pinned image) {
+  const std::scoped_lock lock(mutex_);
+  if (is_given_up_) fail(ErrorCode::closed, "this member is leaving the job");
+  images_.try_emplace(name, std::move(image));
+}
+
+Pinned Copies::find(const ImageName& name) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = images_.find(name);
+  return found != images_.end() ? found->second : Pinned();
+}
+
+Images Copies::images_of(const Label& label) const {
+  const std::scoped_lock lock(mutex_);
+  return {images_.lower_bound({label.nonce, 0}), images_.lower_bound({label.nonce, label.parts})};
+}
+
+void Copies::keep_only(const Label& label) {
+  Images dropped;  // Freed outside the lock, for which the control thread may be waiting.
+  const std::scoped_lock lock(mutex_);
+  for (auto image = images_.begin(); image != images_.end();) {
+    const auto next = std::next(image);
+    if (image->first.nonce != label.nonce) dropped.insert(dropped.end(), images_.extract(image));
+    image = next;
+  }
+}
+
+bool Copies::take_room(std::uint64_t bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (bytes > room_bytes_) return false;
+  room_bytes_ -= bytes;
+  return true;
+}
+
+Images Copies::give_up() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(is_given_up_, true) ? Images() : images_;
+}
+
+/// Without a limit, the last rank of a job that ends without `finish` would get every part.
+void Copies::measure_room(const Group& group, const Label& label) {
+  const View& view = group.view();
+  const auto ranks_here = std::ranges::count(view.members(), view.host_of(view.channel().rank()),
+                                             [&](Rank rank) { return view.host_of(rank); });
+  const std::uint64_t share = os::free_memory_bytes() / 4 / ranks_here;
+  std::uint64_t as_for_a_save = 0;
+  for (const auto& [name, image] : images_of(label)) as_for_a_save += image.size();
+  const std::scoped_lock lock(mutex_);
+  room_bytes_ = std::max(as_for_a_save, share);
+}
+
 void Copies::spread(Group& group, const Label& label, std::span<const PartId> wanted) {
-  std::map<PartId, Pinned>& held = images_[label.nonce];
-  const Published published(group.store(), label, held);
+  const Images held = images_of(label);
+  const Published published(group.store(), held);
 
   std::vector<Holders> census(label.parts);
-  for (const auto& [part, image] : held) census[part].first = group.seat();
+  for (const auto& [name, image] : held) census[name.part].first = group.seat();
   census = group.reduce(std::move(census), [hosts = group.hosts()](Holders lower, Holders higher) {
     if (lower.first == nobody) return higher;
     if (lower.second == nobody && higher.first != nobody)
@@ -67,7 +116,7 @@ void Copies::spread(Group& group, const Label& label, std::span<const PartId> wa
   });
 
   std::set<std::pair<Rank, Rank>> pairs;
-  std::vector<PartId> missing;
+  std::vector<ImageName> missing;
   std::vector<BlockName> names;
   for (PartId part = 0; part < label.parts; ++part) {
     const auto [first, second] = census[part];
@@ -79,17 +128,19 @@ void Copies::spread(Group& group, const Label& label, std::span<const PartId> wa
     const Seat partner = second != nobody ? second : group.hosts().partner_of(first);
     pairs.emplace(group.rank_at(first), group.rank_at(partner));
     const bool must_keep = partner == group.seat();
-    if (held.contains(part) || !(must_keep || std::ranges::binary_search(wanted, part))) continue;
-    missing.push_back(part);
-    names.push_back({group.rank_at(first), key_of(label, part)});
+    const ImageName name{label.nonce, part};
+    if (held.contains(name) || !(must_keep || std::ranges::binary_search(wanted, part))) continue;
+    missing.push_back(name);
+    names.push_back({group.rank_at(first), name.key()});
   }
   group.together([&] {
     // Each takes a few pending operations, of which a process has only so many.
     constexpr std::size_t most_at_once = 1024;
     for (std::size_t next = 0; next < names.size();) {
       const auto some = std::span(names).subspan(next, std::min(most_at_once, names.size() - next));
-      for (Pinned& image : fetch(group, some)) held[missing[next++]] = std::move(image);
+      for (Pinned& image : fetch(group, some)) add(missing[next++], std::move(image));
     }
+    measure_room(group, label);
   });
   pairs_ = std::move(pairs);
 }

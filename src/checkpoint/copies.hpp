@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <set>
 #include <span>
 
@@ -9,24 +10,32 @@
 
 namespace landfall::checkpoint {
 
-/// The images that this process keeps in memory, for itself and for others.
+struct ImageName {
+  std::uint64_t nonce = 0;  ///< Of its checkpoint.
+  std::uint64_t part = 0;
+
+  [[nodiscard]] BlockKey key() const { return nonce + part; }
+  auto operator<=>(const ImageName&) const = default;
+};
+
+using Images = std::map<ImageName, Pinned>;
+
+/// The images that this process keeps in memory, for itself and for others. Any thread may use it,
+/// but for `spread` and `pairs`.
 class Copies {
  public:
-  void add(const Label& label, PartId part, Pinned image) {
-    images_[label.nonce][part] = std::move(image);
-  }
-  [[nodiscard]] const Pinned& at(const Label& label, PartId part) const {
-    return images_.at(label.nonce).at(part);
-  }
-  [[nodiscard]] bool has_blocks(const Label& label, PartId part) const {
-    const auto held = images_.find(label.nonce);
-    return held != images_.end() && held->second.contains(part) &&
-           at(label, part).size() > empty_image_bytes;
-  }
+  /// Throws `closed` after `give_up`.
+  void add(const ImageName& name, Pinned image);
+  /// Empty if this process lacks it.
+  [[nodiscard]] Pinned find(const ImageName& name) const;
   /// Drops the images of every other checkpoint.
-  void keep_only(const Label& label) {
-    std::erase_if(images_, [&](const auto& entry) { return entry.first != label.nonce; });
-  }
+  void keep_only(const Label& label);
+  /// Sets how much it may take, now that it has its share of that checkpoint.
+  void measure_room(const Group& group, const Label& label);
+  /// For an image of a member that leaves. False if this process has taken all that it may.
+  bool take_room(std::uint64_t bytes);
+  /// Returns all images. No later save can succeed, since it could count on this process.
+  Images give_up();
 
   /// All members call it. Afterwards two hosts have each part, and this member has the `wanted`
   /// ones, which are in rising order. Throws `bad_checkpoint` if no member has some part.
@@ -36,8 +45,13 @@ class Copies {
   [[nodiscard]] const std::set<std::pair<Rank, Rank>>& pairs() const { return pairs_; }
 
  private:
+  [[nodiscard]] Images images_of(const Label& label) const;
+
   std::set<std::pair<Rank, Rank>> pairs_;
-  std::map<std::uint64_t, std::map<PartId, Pinned>> images_;  ///< By the checkpoint's nonce.
+  mutable std::mutex mutex_;
+  Images images_;
+  std::uint64_t room_bytes_ = 0;
+  bool is_given_up_ = false;
 };
 
 }  // namespace landfall::checkpoint

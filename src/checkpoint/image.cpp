@@ -16,7 +16,7 @@ namespace {
 using Magic = std::array<char, 8>;
 constexpr Magic magic{'L', 'F', 'C', 'K', 'P', 'T', '\r', '\n'};
 constexpr std::uint32_t format_version = 1;
-constexpr std::size_t alignment = 64;
+constexpr std::size_t alignment = image_alignment;
 
 /// The index, the blocks and a checksum of all three follow it.
 struct Header {

@@ -33,6 +33,8 @@ struct Contents {
 
 /// Of an image with no blocks.
 inline constexpr std::size_t empty_image_bytes = 64;
+/// Of an image in memory, and of each block in it.
+inline constexpr std::size_t image_alignment = 64;
 
 /// Gives the image of `blocks`, piece by piece. It reads each block once, under a guard, since the
 /// file behind one may be truncated at any moment.

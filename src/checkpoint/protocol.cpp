@@ -31,7 +31,8 @@ Value value_in(std::string_view note, std::string_view words) {
 Protocol::Protocol(const Channel& node, const Waiter& waiter, const CheckpointOptions& options,
                    std::uint32_t run)
     : waiter_(waiter),
-      options_hash_(crc64(std::as_bytes(std::span(options.subject)), options.folder.empty())) {
+      options_hash_(crc64(std::as_bytes(std::span(options.subject)), options.folder.empty())),
+      handover_(std::make_shared<Handover>(node, copies_)) {
   if (!options.folder.empty()) folder_.emplace(node, waiter, options, run);
 }
 
@@ -39,7 +40,9 @@ Restored Protocol::restore(const View& view, std::vector<PartId> parts) {
   if (view.committed() && view.committed()->number == final_commit) stage_ = Stage::finished;
   if (stage_ != Stage::finished && (!group_ || group_->view().number() != view.number())) {
     stage_ = Stage::outside;
+    if (!folder_) handover_->serve(view);
     group_.emplace(view, waiter_);
+    if (!folder_) handover_->enter(*group_);
   }
   if (stage_ == Stage::outside) enter(view);
   if (stage_ == Stage::removing) conclude();
@@ -82,7 +85,7 @@ void Protocol::enter(const View& view) {
   stage_ = is_removing ? Stage::removing : Stage::open;
   if (folder_ && last_.sequence > 0) folder_->note_saved(last_);
   if (!folder_) parts_.note_found(last_);
-  copies_.keep_only(last_);
+  copies_->keep_only(last_);
 }
 
 void Protocol::locate() {
@@ -114,7 +117,7 @@ std::vector<RestoredBlock> Protocol::locate_and_read(const std::vector<PartId>& 
 
 std::vector<RestoredBlock> Protocol::read(const std::vector<PartId>& parts) {
   if (last_.sequence == 0) return {};
-  if (!folder_) copies_.spread(*group_, last_, parts);
+  if (!folder_) copies_->spread(*group_, last_, parts);
   std::vector<RestoredBlock> blocks;
   group_->together([&] {
     if (const auto beyond = std::ranges::lower_bound(parts, last_.parts); beyond != parts.end()) {
@@ -128,7 +131,7 @@ std::vector<RestoredBlock> Protocol::read(const std::vector<PartId>& parts) {
     for (const PartId part : parts) {
       waiter_.require_view();
       const std::string source = fmt::format("the copy of part {}", part);
-      std::ranges::move(read_part(copies_.at(last_, part), last_, part, source),
+      std::ranges::move(read_part(copies_->find({last_.nonce, part}), last_, part, source),
                         std::back_inserter(blocks));
     }
   });
@@ -140,7 +143,9 @@ void Protocol::require_empty(std::vector<PartId> dropped) {
   if (dropped.empty() || is_last_given_up_) return;
   group_->together([&] {
     if (!folder_) {
-      std::erase_if(dropped, [this](PartId part) { return !copies_.has_blocks(last_, part); });
+      std::erase_if(dropped, [this](PartId part) {
+        return copies_->find({last_.nonce, part}).size() <= empty_image_bytes;
+      });
     } else {
       dropped = group_->leads() ? folder_->with_blocks(last_, dropped) : std::vector<PartId>();
     }
@@ -158,7 +163,7 @@ void Protocol::save(std::uint64_t step, std::vector<SavedBlock> blocks) {
     fail(ErrorCode::invalid_argument, "`save` must come after `restore` and before `finish`");
   // Until it is known which of the two counts, neither may be dropped to make room for a third.
   if (written_) commit_written();
-  copies_.keep_only(last_);
+  copies_->keep_only(last_);
 
   Plan plan = parts_.plan(*group_, last_, step, std::move(blocks));
   require_empty(std::move(plan.dropped));
@@ -176,12 +181,12 @@ void Protocol::save_in_folder(Plan plan) {
 void Protocol::save_in_memory(const Plan& plan) {
   group_->together([&] {
     for (const PartId part : plan.share.parts) {
-      copies_.add(plan.label, part,
-                  make_image(plan.label, part, plan.share.blocks_of(part),
-                             [this] { waiter_.require_view(); }));
+      copies_->add({plan.label.nonce, part},
+                   make_image(plan.label, part, plan.share.blocks_of(part),
+                              [this] { waiter_.require_view(); }));
     }
   });
-  copies_.spread(*group_, plan.label, {});
+  copies_->spread(*group_, plan.label, {});
   written_ = plan.label;
   commit_written();
 }
@@ -189,7 +194,7 @@ void Protocol::save_in_memory(const Plan& plan) {
 void Protocol::commit_written() {
   throw_if(commit({written_->sequence, note_of(saved_note, *written_)}));
   adopt(*std::exchange(written_, std::nullopt));
-  copies_.keep_only(last_);
+  copies_->keep_only(last_);
 }
 
 void Protocol::adopt(const Label& saved) {
@@ -225,7 +230,7 @@ void Protocol::conclude() {
   if (folder_) folder_->remove_all(*group_, final_base_);
   commit_patiently({final_commit});
   stage_ = Stage::finished;
-  copies_ = {};
+  handover_->finish();
 }
 
 /// All members commit, so that each has the entry in its copy of the log before any drops the last

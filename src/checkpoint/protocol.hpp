@@ -5,6 +5,7 @@
 
 #include "checkpoint/copies.hpp"
 #include "checkpoint/group.hpp"
+#include "checkpoint/handover.hpp"
 #include "checkpoint/parts.hpp"
 #include "checkpoint/shared_folder.hpp"
 
@@ -17,6 +18,9 @@ class Protocol {
   /// `run` is random, and the same in all processes of this run.
   Protocol(const Channel& node, const Waiter& waiter, const CheckpointOptions& options,
            std::uint32_t run);
+  Protocol(const Protocol&) = delete;
+  /// The heir outlives it, but its images need not.
+  ~Protocol() { handover_->finish(); }
 
   Restored restore(const View& view, std::vector<PartId> parts);
   void save(std::uint64_t step, std::vector<SavedBlock> blocks);
@@ -26,7 +30,9 @@ class Protocol {
   [[nodiscard]] bool relies_on_copies() const {
     return !folder_ && stage_ != Stage::finished && (last_.sequence > 0 || written_);
   }
-  [[nodiscard]] const Copies& copies() const { return copies_; }
+  [[nodiscard]] const Copies& copies() const { return *copies_; }
+  /// Any thread may use it.
+  [[nodiscard]] const std::shared_ptr<Handover>& handover() const { return handover_; }
 
  private:
   /// From `closing` on all members have called `finish`, and from `removing` on the log says so.
@@ -48,7 +54,8 @@ class Protocol {
   Waiter waiter_;
   std::uint64_t options_hash_;
   std::optional<SharedFolder> folder_;
-  Copies copies_;
+  const std::shared_ptr<Copies> copies_ = std::make_shared<Copies>();
+  const std::shared_ptr<Handover> handover_;
   std::optional<Group> group_;
   Parts parts_;
   Stage stage_ = Stage::outside;

@@ -215,6 +215,7 @@ Core::~Core() {
 
 void Core::close() {
   const auto alive = shared_from_this();
+  prepare_to_leave();
   views.stop();
   if (!closing_.exchange(true)) {
     loop.post(close_request_,
@@ -223,6 +224,17 @@ void Core::close() {
   // A ready queue that runs callbacks inside `push` gets here on the control thread.
   if (loop.is_own_thread()) return;
   std::call_once(joined_, [this] { thread_.join(); });
+}
+
+void Core::before_leaving(Function<void()> work) {
+  const std::lock_guard lock(leaving_mutex_);
+  before_leaving_ = std::move(work);
+}
+
+void Core::prepare_to_leave() {
+  if (loop.is_own_thread()) return;
+  const std::lock_guard lock(leaving_mutex_);
+  if (before_leaving_) before_leaving_();
 }
 
 void Core::note_alarms() {

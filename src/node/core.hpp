@@ -33,6 +33,10 @@ class Core : public std::enable_shared_from_this<Core> {
 
   /// It allocates nothing, since a node may be destroyed by the unwinding from a std::bad_alloc.
   void close();
+  /// `work` may block and use the node. It may be run more than once, and must not throw.
+  void before_leaving(Function<void()> work);
+  /// Runs that work, as `close` does first. The control thread cannot wait for it, and skips it.
+  void prepare_to_leave();
   /// Once it has closed, adds the collectives that are bound to fail to the unheard failures.
   void note_alarms();
   /// Ends the process if a send has failed and the program has not been told.
@@ -76,6 +80,8 @@ class Core : public std::enable_shared_from_this<Core> {
  private:
   std::mutex members_mutex_;
   Sources members_ = Sources::any();
+  std::mutex leaving_mutex_;
+  Function<void()> before_leaving_;
   Refusals refusals_{loop};
   Observers observers_{loop};
   os::Thread thread_;

@@ -12,7 +12,7 @@ namespace landfall::os {
 void for_each_line(const char* path, const std::function<bool(const char* line)>& visit) {
   const Descriptor file(open(path, O_RDONLY | O_CLOEXEC));
   std::array<char, 1024> block;
-  std::array<char, 128> line;
+  std::array<char, 512> line;
   std::size_t length = 0;
   for (ssize_t count = 0; (count = read(file.get(), block.data(), block.size())) > 0;) {
     for (const char next : std::span(block).first(count)) {

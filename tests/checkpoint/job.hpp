@@ -4,6 +4,7 @@
 #include <set>
 
 #include "landfall/checkpoints.hpp"
+#include "node/inner_posts.hpp"
 #include "tests/support/nodes.hpp"
 #include "tests/support/transfer.hpp"
 
@@ -47,13 +48,20 @@ class Job {
       views[rank] = next.view;
     }
   }
-  /// The rank goes with all that it holds.
-  void lose(Rank rank) {
+  /// The control thread hands nothing over, so the rank goes with all that it holds.
+  void close_abruptly(Rank rank) {
+    if (!members.contains(rank)) return;
+    const Inbox<bool> closes;
+    detail::run_inner(nodes[rank], [&node = nodes[rank], closes] { closes(!node.close()); });
+    closes.next();
     members.erase(rank);
+  }
+  void lose(Rank rank) {
+    close_abruptly(rank);
     nodes.destroy(rank);
   }
   void replace(Rank rank) {
-    members.erase(rank);
+    close_abruptly(rank);
     nodes.replace(rank);
     members.try_emplace(rank, nodes[rank], options_(rank));
   }

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # K1. Rank 1 exits with 0 before `finish`, and rank 3 is killed at once (control: 5 s later).
-# Known issue: is lost, with both ranks
 source "$(dirname "$0")/lib.sh"
 start_farm
 touch leave.1

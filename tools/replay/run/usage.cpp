@@ -10,24 +10,9 @@
 #include <string>
 #include <vector>
 
+#include "os/cgroups.hpp"
+
 namespace landfall::replay {
-namespace {
-
-/// The folders of this process's cgroup and of those above it, whose limits all apply.
-std::vector<std::filesystem::path> own_cgroups() {
-  std::vector<std::filesystem::path> folders;
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    if (!line.starts_with("0::")) continue;
-    std::filesystem::path group = "/sys/fs/cgroup";
-    for (const auto& name : std::filesystem::path(line.substr(3))) {
-      folders.push_back(group /= name.relative_path());
-    }
-  }
-  return folders;
-}
-
-}  // namespace
 
 std::optional<std::uint64_t> process_status_bytes(std::string_view field) {
   std::ifstream status("/proc/self/status");
@@ -62,7 +47,7 @@ std::uint32_t open_sockets() {
 
 std::uint64_t usable_memory_bytes() {
   std::uint64_t bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  for (const std::filesystem::path& group : own_cgroups()) {
+  for (const std::filesystem::path& group : os::own_cgroups()) {
     std::uint64_t limit = 0;
     if (std::ifstream(group / "memory.max") >> limit) bytes = std::min(bytes, limit);
   }
@@ -70,7 +55,7 @@ std::uint64_t usable_memory_bytes() {
 }
 
 unsigned usable_cores(unsigned at_most) {
-  for (const std::filesystem::path& group : own_cgroups()) {
+  for (const std::filesystem::path& group : os::own_cgroups()) {
     std::uint64_t quota = 0;
     std::uint64_t period = 0;
     if (std::ifstream(group / "cpu.max") >> quota >> period) {

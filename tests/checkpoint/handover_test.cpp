@@ -1,0 +1,71 @@
+// A member that leaves before `finish` takes no copy of a checkpoint in memory along.
+#include <future>
+#include <thread>
+
+#include "tests/checkpoint/job.hpp"
+
+namespace landfall::test::saving {
+namespace {
+
+/// Rank R and rank R + 4 keep each other's copies.
+class Leaving : public testing::Test {
+ protected:
+  Leaving() { job_.start_and_save(10); }
+
+  void close_together(const std::vector<Rank>& ranks) {
+    std::vector<std::jthread> threads;
+    threads.reserve(ranks.size());
+    for (const Rank rank : ranks)
+      threads.emplace_back([this, rank] { EXPECT_FALSE(job_.nodes[rank].close()); });
+    threads.clear();
+    for (const Rank rank : ranks) job_.members.erase(rank);
+  }
+
+  Job job_{8, CheckpointOptions()};
+};
+
+class LeavingAndACrash : public Leaving, public testing::WithParamInterface<Rank> {};
+INSTANTIATE_TEST_SUITE_P(, LeavingAndACrash, testing::Values(2, 6, 7));
+
+TEST_P(LeavingAndACrash, MostMembersCloseAtOnce) {
+  close_together({0, 1, 3, 4, 5});
+  job_.lose(GetParam());
+  job_.expect_to_resume_from(10);
+}
+
+TEST_F(Leaving, AllMembersButOneDestroyTheirCheckpointsInTurn) {
+  for (Rank rank = 0; rank < 7; ++rank) job_.members.erase(rank);
+  for (Rank rank = 0; rank < 7; ++rank) job_.nodes.destroy(rank);
+  job_.expect_to_resume_from(10);
+}
+
+TEST_F(Leaving, TheLastCopyLeavesAViewThatHasEnded) {
+  job_.lose(0);
+  job_.views[4].channel().revoke("a fault");
+  close_together({4});
+  job_.expect_to_resume_from(10);
+}
+
+TEST_F(Leaving, NoWorkerIsNeeded) {
+  std::promise<void> release;
+  const std::shared_future<void> released = release.get_future();
+  for (Rank rank = 0; rank < 8; ++rank)
+    job_.nodes.pool(rank).submit([released] { released.wait(); });
+  close_together({1, 5});
+  release.set_value();
+  job_.expect_to_resume_from(10);
+}
+
+TEST_F(Leaving, ASaveThatIsUnderWayLeavesOneWholeCheckpoint) {
+  const Inbox<Completion> saves;
+  for (auto& [rank, member] : job_.members) member.save(20, job_.blocks_of(rank, 20), saves);
+  close_together({1, 5});
+  bool is_confirmed = false;
+  for (int each = 0; each < 8; ++each) is_confirmed = saves.next().ok() || is_confirmed;
+  job_.next_view();
+  EXPECT_THAT(job_.restore(), all_succeed());
+  EXPECT_GE(job_.step, is_confirmed ? 20 : 10);
+}
+
+}  // namespace
+}  // namespace landfall::test::saving
