@@ -44,6 +44,12 @@ void write_file(const fs::path& path, ImageSource image, Errand& errand) {
   if (TEMP_FAILURE_RETRY(::fsync(file.get())) != 0) fail_to("write", path);
 }
 
+void make_empty_file(const fs::path& path) {
+  const os::Descriptor file(
+      TEMP_FAILURE_RETRY(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666)));
+  if (!file && errno != EEXIST) fail_to("make", path);
+}
+
 Pinned read_file(const fs::path& path, Errand& errand) {
   errand.reach(path);
   const os::Descriptor file(TEMP_FAILURE_RETRY(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));

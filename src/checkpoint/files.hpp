@@ -15,6 +15,8 @@ namespace landfall::checkpoint {
 
 /// Returns once the bytes would survive a power cut. The name also needs `flush_folder`.
 void write_file(const std::filesystem::path& path, ImageSource image, Errand& errand);
+/// Does nothing if the name is taken.
+void make_empty_file(const std::filesystem::path& path);
 Pinned read_file(const std::filesystem::path& path, Errand& errand);
 
 /// Names the same place even if the program changes its working folder.

@@ -21,6 +21,8 @@ constexpr PartId seal_part = UINT32_MAX;
 constexpr std::uint64_t layout_version = 2;
 constexpr unsigned random_bits = 40;
 
+bool has_layout_1(const Entry& entry) { return entry.nonce >> random_bits != layout_version; }
+
 std::optional<Entry> entry_named(const std::string& name) {
   Entry entry;
   const int fields =
@@ -85,21 +87,49 @@ Survey Folder::survey(Errand& errand) const {
   fail(ErrorCode::bad_checkpoint, "another run keeps changing {}", path_.string());
 }
 
-Survey Folder::examine_all(std::span<const Entry> entries, Errand& errand) const {
+/// Each part says how many there are.
+bool Folder::lacks_a_part(const Entry& entry, Errand& errand) const {
+  const std::string first = path_of(entry, 0);
+  if (!is_there(first)) return true;
+  Label label;
+  error_of([&] { label = read_image(read_file(first, errand), first).label; });
+  for (PartId part = 1; part < label.parts; ++part) {
+    if (!is_there(path_of(entry, part))) return true;
+  }
+  return false;
+}
+
+Entry Folder::newest_of(std::span<const Entry> entries, Errand& errand) const {
   // In layout 1 a draft had its number from the start. A gap below it shows a lost seal.
   const auto published = std::ranges::find_if(entries, [this](const Entry& entry) {
-    return entry.number > 0 &&
-           (entry.nonce >> random_bits == layout_version || is_there(path_of(entry, seal_part)));
+    return entry.number > 0 && (!has_layout_1(entry) || is_there(path_of(entry, seal_part)));
   });
   Entry newest = published != entries.end() ? *published : Entry();
   std::uint64_t reached = newest.number;
   for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
     if (entry->number == reached + 1) ++reached;
   }
-  if (!entries.empty() && entries.front().number > reached) newest = entries.front();
+  for (const Entry& entry : entries) {
+    if (entry.number <= reached) break;
+    // Unless that release was killed in `finish`, which removed the seal and then the parts.
+    if (newest.number > 0 || !has(entry) || !lacks_a_part(entry, errand)) return entry;
+  }
+  return newest;
+}
 
+Survey Folder::examine_all(std::vector<Entry> entries, Errand& errand) const {
+  std::vector<Entry> bars;
+  std::erase_if(entries, [&](const Entry& entry) {
+    if (entry.number == 0 || !is_barred(entry)) return false;
+    bars.push_back(entry);
+    return true;
+  });
+  const Entry newest = newest_of(entries, errand);
   Survey survey = newest.number > 0 ? examine(newest, errand) : Survey();
+  survey.bars = std::move(bars);
   bool knows_history = survey.label.sequence > 0;
+  // Layout 1 names no history, but what one job has left has an unbroken series of numbers.
+  std::uint64_t next_in_series = has_layout_1(newest) ? newest.number - 1 : 0;
   for (const Entry& entry : entries) {
     if (entry.number == 0) {
       survey.drafts.push_back(entry);
@@ -111,7 +141,10 @@ Survey Folder::examine_all(std::span<const Entry> entries, Errand& errand) const
       // A job that starts again above a damaged seal must not leave two histories.
       if (is_sound && !std::exchange(knows_history, true))
         survey.origin.history = older.origin.history;
-      if (is_sound && older.origin.history != survey.origin.history) {
+      const bool is_kin = (is_sound && older.origin.history == survey.origin.history) ||
+                          (has_layout_1(entry) && entry.number == next_in_series);
+      if (is_kin && has_layout_1(entry)) next_in_series = entry.number - 1;
+      if (is_sound && !is_kin) {
         survey.rival = std::max(survey.rival, entry);
       } else {
         survey.outdated.push_back(entry);
@@ -143,14 +176,14 @@ Survey Folder::examine(const Entry& entry, Errand& errand) const {
   }
   const auto text = seal.blocks.front().bytes.as<char>();
   const std::string_view subject(text.data(), text.size());
-  if (subject != subject_.text && !(subject.empty() && subject_.is_default)) {
+  if (!subject_.matches(subject)) {
     return {entry, Survey::Fault::other_subject,
             fmt::format("{} holds a checkpoint of {:?}, and this job is {:?}: use another folder",
-                        path_.string(), subject, subject_.text)};
+                        path_.string(), title_of(subject), title_of(subject_.text))};
   }
-  return {.newest = entry,
-          .label = seal.label,
-          .origin = std::bit_cast<Origin>(seal.blocks.front().key)};
+  auto origin = std::bit_cast<Origin>(seal.blocks.front().key);
+  if (has_layout_1(entry)) origin.history = static_cast<std::uint32_t>(entry.nonce);
+  return {.newest = entry, .label = seal.label, .origin = origin};
 }
 
 bool Folder::has(const Entry& entry) const { return is_there(path_of(entry)); }
@@ -205,6 +238,13 @@ Entry Folder::withdraw(const Entry& entry) const {
   const Entry withdrawn{0, new_nonce()};
   move_if_there(path_of(entry), path_of(withdrawn));
   return withdrawn;
+}
+
+void Folder::bar(const Entry& name) const { make_empty_file(path_of(name)); }
+
+bool Folder::is_barred(const Entry& name) const {
+  std::error_code is_no_file;
+  return !has_layout_1(name) && fs::file_size(path_of(name), is_no_file) == 0;
 }
 
 void Folder::erase(const Entry& withdrawn) const {

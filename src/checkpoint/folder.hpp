@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <span>
 #include <string>
@@ -7,6 +8,7 @@
 
 #include "checkpoint/errand.hpp"
 #include "checkpoint/image.hpp"
+#include "checkpoint/subject.hpp"
 
 namespace landfall::checkpoint {
 
@@ -24,13 +26,7 @@ struct Entry {
 /// Random, but for the version of the folder's layout.
 std::uint64_t new_nonce();
 
-struct Subject {
-  std::string text;
-  /// Release 0.4 saved the default as an empty subject, so the default matches that too.
-  bool is_default = false;
-};
-
-/// Where a checkpoint comes from. Both are 0 in layout 1.
+/// Where a checkpoint comes from. Layout 1 has no writer, and its nonce stands in for the history.
 struct Origin {
   std::uint32_t writer = 0;   ///< The run's random number, plus the number of its view.
   std::uint32_t history = 0;  ///< Random in a job's first checkpoint, and the same in all later.
@@ -48,8 +44,13 @@ struct Survey {
   Origin origin{};
 
   std::vector<Entry> drafts{};
+  std::vector<Entry> bars{};      ///< See `Folder::bar`.
   std::vector<Entry> outdated{};  ///< All the rest, but for those of another subject or history.
   Entry rival{};                  ///< One of this subject and another history, if there is any.
+
+  [[nodiscard]] bool has_barred(const Entry& draft) const {
+    return std::ranges::count(bars, draft.nonce, &Entry::nonce) > 0;
+  }
 };
 
 /// One process's access to the checkpoints in a folder. Every failure throws `bad_checkpoint`.
@@ -80,6 +81,10 @@ class Folder {
 
   /// Makes the entry one that can never be published or restored, and returns its new name.
   [[nodiscard]] Entry withdraw(const Entry& entry) const;
+  /// For a draft that this user may not withdraw. Puts an empty file under the name that it is to
+  /// get, unless it has that name already. A folder cannot be renamed onto a file.
+  void bar(const Entry& name) const;
+  [[nodiscard]] bool is_barred(const Entry& name) const;
   /// Deletes a withdrawn entry, and nothing that a link leads to.
   void erase(const Entry& withdrawn) const;
   void flush() const;
@@ -87,7 +92,9 @@ class Folder {
  private:
   [[nodiscard]] std::vector<Entry> list() const;
   [[nodiscard]] Survey examine(const Entry& entry, Errand& errand) const;
-  [[nodiscard]] Survey examine_all(std::span<const Entry> entries, Errand& errand) const;
+  [[nodiscard]] Survey examine_all(std::vector<Entry> entries, Errand& errand) const;
+  [[nodiscard]] Entry newest_of(std::span<const Entry> entries, Errand& errand) const;
+  [[nodiscard]] bool lacks_a_part(const Entry& entry, Errand& errand) const;
   [[nodiscard]] std::filesystem::path path_of(const Entry& entry) const;
   [[nodiscard]] std::filesystem::path path_of(const Entry& entry, PartId part) const;
 

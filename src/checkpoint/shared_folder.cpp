@@ -1,8 +1,6 @@
 #include "checkpoint/shared_folder.hpp"
 
-#include <array>
 #include <cerrno>
-#include <climits>
 
 #include "checkpoint/files.hpp"
 #include "node/inner_posts.hpp"
@@ -55,20 +53,11 @@ auto SharedFolder::on_disk(Work work) {
   }
 }
 
-/// Ranks may run different programs, so the name that was once agreed outlives the first leader.
 void SharedFolder::agree_on_subject(Group& group) {
   if (!subject_.is_default) return;
-  struct Name {
-    bool is_agreed = false;
-    std::array<char, NAME_MAX + 1> text{};
-  };
-  Name own{.is_agreed = !subject_.text.empty()};
-  std::string_view(own.is_agreed ? subject_.text.c_str() : program_invocation_short_name)
-      .copy(own.text.data(), NAME_MAX);
-  const auto first_agreed = [](const Name& lower, const Name& higher) {
-    return higher.is_agreed && !lower.is_agreed ? higher : lower;
-  };
-  subject_.text = group.reduce(std::vector{own}, first_agreed).front().text.data();
+  const Programs own(subject_.text.empty() ? program_invocation_short_name : subject_.text,
+                     /*is_agreed=*/!subject_.text.empty());
+  subject_.text = group.reduce(std::vector{own}, &Programs::merge).front().text();
 }
 
 void SharedFolder::note_saved(const Label& label) {
@@ -112,6 +101,12 @@ void SharedFolder::fail_as_overtaken(const Survey& survey) const {
   fail(ErrorCode::bad_checkpoint,
        "another run has taken over {} and saved {} there: only one run can save in a folder",
        path_.string(), survey.newest.name());
+}
+
+void SharedFolder::fail_as_taken_in_save() const {
+  fail(ErrorCode::bad_checkpoint,
+       "another run has taken over {} during this save: only one run can save in a folder",
+       path_.string());
 }
 
 void SharedFolder::fail_as_gone(const Entry& entry) const {
@@ -196,6 +191,14 @@ void SharedFolder::remove_outdated(Survey& found) {
   try_to_remove(std::exchange(found.outdated, {}));
 }
 
+void SharedFolder::remove_spent_bars(const Survey& found) {
+  std::vector<Entry> spent = found.bars;
+  std::erase_if(spent, [&](const Entry& bar) {
+    return std::ranges::count(found.drafts, bar.nonce, &Entry::nonce) > 0;
+  });
+  try_to_remove(spent);
+}
+
 void SharedFolder::make_draft(const Group& group, const Label& label, bool is_last_sound) {
   Survey found = survey_as_owner(group);  // A run that has lost the folder changes nothing.
   const auto make = [&] {
@@ -218,6 +221,7 @@ std::uint64_t SharedFolder::claim(Group& group, const Label& label, bool is_last
     make_draft(group, label, is_last_sound);
     // Each saver makes its draft before it looks, so of any two, one sees the other's.
     found = survey_as_owner(group);
+    if (found.has_barred(draft_)) fail_as_taken_in_save();
     std::erase(found.drafts, draft_);
   });
   // This also proves that the view outlasted the listing, which so has no later view's draft.
@@ -237,6 +241,7 @@ std::uint64_t SharedFolder::claim(Group& group, const Label& label, bool is_last
       found = survey_as_owner(group);  // One of them may have been published first.
     }
     if (is_last_sound) remove_outdated(found);
+    remove_spent_bars(found);
   });
   history_ = found.newest.number > 0 ? found.origin.history : run_ | 1;
   previous_ = std::move(found.outdated);
@@ -262,6 +267,9 @@ Label SharedFolder::write(Group& group, Label label, Share share, bool is_last_s
       });
     });
     group.by_leader([&] {
+      // After the loss of a checkpoint the number skips, and a bar would have another.
+      const std::uint64_t next = previous_.empty() ? 1 : previous_.back().number + 1;
+      if (label.sequence != next && survey().has_barred(draft_)) fail_as_taken_in_save();
       on_disk([label](const Folder& folder, Errand& errand) { folder.publish(label, errand); });
     });
   } catch (const Exception& error) {
@@ -281,10 +289,10 @@ void SharedFolder::give_up(Group& group, const Label& label) {
     const bool was_taken = on_disk([label](const Folder& folder, Errand&) {
       return !folder.has(Entry::draft_of(label)) && !folder.has(Entry::of(label));
     });
-    if (!was_taken) return try_to_remove({draft_});
-    fail(ErrorCode::bad_checkpoint,
-         "another run has taken over {} during this save: only one run can save in a folder",
-         path_.string());
+    const bool is_barred = on_disk(
+        [label](const Folder& folder, Errand&) { return folder.is_barred(Entry::of(label)); });
+    if (!was_taken) try_to_remove({draft_});
+    if (was_taken || is_barred) fail_as_taken_in_save();
   });
 }
 
@@ -305,6 +313,7 @@ void SharedFolder::remove_all(Group& group, const Entry& base) {
   group.by_leader([&] {
     remove_drafts(found, Flush::yes);
     found = survey_as_owner(group, true);
+    remove_spent_bars(found);
     // The newest goes last, so that no crash leaves an older one to resume from.
     remove(found.outdated, Flush::yes);
     if (found.newest.number > 0) remove({found.newest}, Flush::yes);
@@ -338,12 +347,18 @@ void SharedFolder::remove(const std::vector<Entry>& entries, Flush flush) {
   }));
 }
 
+/// The sticky bit protects another user's draft. But that can only follow the newest checkpoint.
 void SharedFolder::remove_drafts(const Survey& found, Flush flush) try {
   remove(found.drafts, flush);
 } catch (const Exception& error) {
   if (!is_agreed(error.code())) throw;
-  fail(error.code(), "{}. Another run may yet complete that draft, so its owner must remove it",
-       error.what());
+  on_disk([found](const Folder& folder, Errand& errand) {
+    for (const Entry& draft : folder.survey(errand).drafts) {
+      if (std::ranges::count(found.drafts, draft) > 0 && !found.has_barred(draft))
+        folder.bar({found.newest.number + 1, draft.nonce});
+    }
+  });
+  warn_of_leftover({error.code(), error.what()});
 }
 
 void SharedFolder::try_to_remove(const std::vector<Entry>& entries) try {

@@ -55,9 +55,11 @@ class SharedFolder {
   /// Throws unless the newest checkpoint is this run's, or there is none and that `may_be_empty`.
   Survey survey_as_owner(const Group& group, bool may_be_empty = false);
   [[noreturn]] void fail_as_overtaken(const Survey& survey) const;
+  [[noreturn]] void fail_as_taken_in_save() const;
   [[noreturn]] void fail_as_gone(const Entry& entry) const;
 
   void remove_outdated(Survey& found);
+  void remove_spent_bars(const Survey& found);
   void make_draft(const Group& group, const Label& label, bool is_last_sound);
   /// Shuts out all other saves that are under way, and returns the highest number in use.
   std::uint64_t claim(Group& group, const Label& label, bool is_last_sound);

@@ -305,6 +305,7 @@ TEST_F(InAFolder, WhatTheLastReleaseWroteOpensWhole) {
                               {"killed-in-first-save", "survey 7", 0},
                               {"killed-in-save", "survey 7", 2},
                               {"killed-twice", "", 1},
+                              {"killed-in-finish", "", 0},
                               {"killed-after-seal", "survey 7", 3}}) {
     SCOPED_TRACE(old.name);
     options_ = {folder_.path() / old.name, old.subject};
@@ -333,9 +334,56 @@ TEST_F(InAFolder, ASealThatIsMissingFromTheLastReleasesFolderIsNamed) {
   fs::copy(RELEASED_FILES "/release-0.4/no-subject", options_.folder, fs::copy_options::recursive);
   fs::remove(file("sealed"));
   EXPECT_THAT(Job(2, options_).restore(), all_refuse("sealed is missing"));
-  // That release's `finish`, if it was killed, leaves just what an incomplete copy has.
-  EXPECT_THAT(Job(2, CheckpointOptions{RELEASED_FILES "/release-0.4/killed-in-finish"}).restore(),
-              all_refuse("or remove its folder"));
+}
+
+TEST_F(InAFolder, BackupsOfTwoHistoriesOfTheLastReleaseAreRefusedAndKept) {
+  const fs::path released = RELEASED_FILES "/release-0.4";
+  const std::string other = "checkpoint-1-212f032efb51c434";
+  options_ = {folder_.path() / "merged"};
+  fs::copy(released / "no-subject", options_.folder, fs::copy_options::recursive);
+  for (const bool is_upgraded : {false, true}) {
+    if (is_upgraded) {
+      Job job(2, options_);
+      job.on_all<Restored>(
+          [&](Rank own, auto then) { job.members.at(own).restore(job.views[own], {own}, then); });
+      EXPECT_THAT(job.save(10), all_succeed());
+    }
+    fs::copy(released / "killed-twice" / other, fs::path(options_.folder) / other);
+    EXPECT_THAT(Job(2, options_).restore(), all_refuse("two jobs that began apart"));
+    EXPECT_EQ(attempts(), 2);
+    fs::remove_all(fs::path(options_.folder) / other);
+  }
+}
+
+// The hook stands for the sticky bit, which does not bind root.
+TEST_F(InAFolder, AnotherUsersDraftStopsNoSaveAndIsNeverPublished) {
+  Job colleague(1, options_);
+  colleague.start_and_save(10);
+  std::promise<void> wake;
+  const Inbox<bool> pauses;
+  std::string publishing;
+  const FileHook hook(options_.folder, [&](const std::string& operation) {
+    if (!operation.starts_with("rename")) return 0;
+    if (!publishing.empty()) return operation == publishing ? EPERM : 0;
+    publishing = operation;
+    pauses(true);
+    wake.get_future().wait();
+    return 0;
+  });
+  const Inbox<Completion> saves;
+  colleague.members.at(0).save(20, colleague.blocks_of(0, 20), saves);
+  pauses.next();
+
+  Job job(2, options_);
+  job.expect_to_resume_from(10);
+  for (const std::uint64_t step : {30, 40}) EXPECT_THAT(job.save(step), all_succeed());
+  wake.set_value();
+  EXPECT_THAT(saves.next().error.message, HasSubstr("another run has taken over"));
+  Job(2, options_).expect_to_resume_from(40);
+
+  fs::remove_all(publishing.substr(publishing.find(' ') + 1));
+  EXPECT_THAT(job.finish(), all_succeed());
+  EXPECT_EQ(attempts(), 0);
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # checkpoints#where ("A job was killed, at any moment", "The user may not delete an old checkpoint's files"). The folder has
 # mode 1777, as scratch space often has (control: 777). One user's job is killed in its first save. Another's must save.
-# Known issue: 3 of 3 saves failed.*cannot rename .*checkpoint-0-
 source "$(dirname "$0")/../saves/lib.sh"
 umask 022
 build ../saves/saver

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K3. Rank 0 runs `master` and the others `worker`, with no subject. Rank 0 is killed between joining and its first
 # restore (control: after that). The others save step 3. The same command must then resume from it.
-# Known issue: a checkpoint of "worker", and this job is "master"
 source "$(dirname "$0")/../saves/lib.sh"
 build ../saves/saver
 cp saver master && cp saver worker && mkfifo full && exec 3<>full && touch hold.1
