@@ -54,7 +54,7 @@ std::vector<Pinned> fetch(const Group& group, std::span<const BlockName> names) 
 void Copies::add(const ImageName& name, Pinned image) {
   const std::scoped_lock lock(mutex_);
   if (is_given_up_) fail(ErrorCode::closed, "this member is leaving the job");
-  images_.try_emplace(name, std::move(image));
+  images_.emplace(name, std::move(image));
 }
 
 Pinned Copies::find(const ImageName& name) const {
