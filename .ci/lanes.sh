@@ -70,6 +70,10 @@ report() {
       tail -n 300 || true
   done
   if ((${#failed[@]} > 0)); then
+    # A reader who is shown only the last lines still learns what failed in each step.
+    for step in "${failed[@]}"; do
+      sed -n "/^The following tests FAILED/,\$s/^\t */$step: /p" "$logs/$step.log" | head -n 20 || true
+    done
     echo "=== FAILED after $SECONDS s: ${failed[*]}"
     exit 1
   fi

@@ -127,8 +127,12 @@ TEST(AStepInsideAnother, RunsWhileTheCombiningFunctionWaits) {
 }
 
 TEST(BusyWorkers, DelayNeitherTheRevocationNorTheQueueingOfTheError) {
-  Scenario job({.ranks = 3});
-  job.start([&](Node& node) {
+  // A warning would be a job too, and the gate must hold nothing but the error.
+  Scenario job(
+      {.ranks = 3, .configure = [](Options& options) { options.log_level = LogLevel::error; }});
+  job.start_unjoined([&](const Options& options, ReadyQueue&) {
+    Gate gate;
+    const Node node = Node::join(options, gate);
     if (node.rank() == 2) job.linger("ready");
     if (node.rank() == 1) {
       const Transfer bystander = receive(node.channel(1), 1, tag, 0);
@@ -138,16 +142,20 @@ TEST(BusyWorkers, DelayNeitherTheRevocationNorTheQueueingOfTheError) {
       job.mark("revoked");
       return;
     }
-    const Inbox<Clock::time_point> freed;
-    node.ready_queue().push(Batch(Job::from([&] {
-      job.await("revoked");
-      freed(Clock::now());
-    })));
+    gate.shut();
     Collectives group(node.channel(1));
-    const Transfer entered = enter_barrier(group);
+    const Completions entered;
+    group.barrier(entered);
     job.mark("ready");
-    EXPECT_THAT(entered.wait(), FailedWith(ErrorCode::peer_lost));
-    EXPECT_LT(entered.wait().ready_at, freed.next());
+    job.await("revoked");
+    ASSERT_TRUE(gate.comes_to_hold(1));
+    const Clock::time_point freed = Clock::now();
+    Gate::run(gate.take());
+    ASSERT_EQ(entered.size(), 1);
+    const Completion done = entered.next();
+    EXPECT_THAT(done, FailedWith(ErrorCode::peer_lost));
+    EXPECT_LT(done.ready_at, freed);
+    Gate::run(gate.open());
   });
   job.await("ready", 3);
   job.kill(2);

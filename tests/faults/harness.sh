@@ -4,6 +4,7 @@
 # scratch folder and in namespaces of its own, so that it has only loopback and leaves no process or
 # mount behind.
 set -u
+umask 022  # Some scripts start daemons and other users, which must be able to read their files.
 if [[ -z ${FAULTS_WORK:-} ]]; then
   prefix=$(realpath "${1:?usage: $0 INSTALL_PREFIX}") && work=$(mktemp -d) || exit 2
   trap 'rm -rf "$work"' EXIT

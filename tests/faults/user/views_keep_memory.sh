@@ -5,7 +5,10 @@ source "$(dirname "$0")/lib.sh"
 build wave -O2 -lm
 export WAVE_ROWS=2 WAVE_WIDTH=64 WAVE_STEPS=10000000
 if [ "$CONTROL" = 1 ]; then export WAVE_SAVE=1; kind=step each=10; else export WAVE_BREAK=1; kind=view each=1; fi
-timeout 25 "$prefix/bin/landfall" run -n 2 -- "$work/wave" >"$work/log" 2>&1
+start log -n 2 -- ./wave
+has_enough() { sleep 1 && (($(grep -c "^\[1\].* use $kind " log) * each >= 2000)); }
+within 150 has_enough
+kill $job && wait $job
 awk -v kind=$kind -v each=$each '$1 == "[1]" && $5 == "use" && $6 == kind { heap[n++] = $10 }
   END { from = int(n / 4); rounds = (n - 1 - from) * each
         if (rounds < 500 || !heap[0]) { print "only " rounds " rounds were measured"; exit 2 }
