@@ -9,7 +9,7 @@ through the hidden `landfall judge`.
 |---|---|---|
 | Which view counts? | The last that began before any final commit | The newest: one that begins after the final commit does no work |
 | Does a restart's exit with 0 count? | Only if it has joined, or if it is a script that may have skipped a stage without views | Always: a program may take a failed `join` for success. Never: the manual tells scripts to skip finished stages |
-| How does a rank tell of an abort, its `join`, or a failure that another rank caused? | Notes: a file of 17 bytes on its own host, which the launcher names in `LANDFALL_NOTES` | The log: its disk may be full, and a job that does not recover need not reach the keeper. Standard error: the user may have redirected it |
+| How does a rank tell of an abort, its `join`, or a failure that another rank caused? | Notes: a small file on its own host, which the launcher names in `LANDFALL_NOTES` | The log: its disk may be full, and a job that does not recover need not reach the keeper. Standard error: the user may have redirected it |
 | Where does the recipe keep its tasks' ends? | Files in the job folder | Slurm's accounting knows only each task's last process |
 
 Notes only add to what is known. A container that cannot write the file is judged by its exit and the log.

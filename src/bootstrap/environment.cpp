@@ -14,6 +14,7 @@
 #include "bootstrap/failure.hpp"
 #include "bootstrap/hosts/node_list.hpp"
 #include "bootstrap/launched.hpp"
+#include "bootstrap/notes.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
 #include "landfall/hosts.hpp"
@@ -227,6 +228,7 @@ void read_rank_and_size(Options& options) {
     refuse("{} is set, but LANDFALL_SIZE is not", rank->name);
   } else if (!find({"SLURM_JOB_ID"})) {
     refuse_cleared_environment();
+    note_lack_of_size();
   }
 }
 

@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <atomic>
 #include <charconv>
+#include <cstdio>
 #include <cstdlib>
 #include <tuple>
 
@@ -20,6 +22,8 @@ namespace {
 std::atomic<const char*> path = nullptr;
 std::atomic<std::uint64_t> own_life = 0;
 std::atomic<unsigned> own_sum = 0;
+std::atomic<pid_t> own_process = 0;
+std::atomic<bool> lacks_size = false;
 
 void write_notes() {
   if (path == nullptr) return;
@@ -28,10 +32,19 @@ void write_notes() {
   // Another thread's write may be overtaken, so each goes on until it has written the latest sum.
   for (unsigned written = ~0U; written != own_sum;) {
     written = own_sum;
-    std::array<char, 17> text{};
-    fmt::format_to_n(text.data(), text.size(), "{}{:016x}", written, own_life.load());
-    std::ignore = ::pwrite(file.get(), text.data(), text.size(), 0);
+    std::array<char, 32> text{};
+    const auto filled = fmt::format_to_n(text.data(), text.size(), "{}{:016x}\n{:<10}\n", written,
+                                         own_life.load(), own_process.load());
+    std::ignore = ::pwrite(file.get(), text.data(), filled.size, 0);
   }
+}
+
+/// A launcher reads no file, and a terminal only from outside a container.
+void tell_of_running_alone() {
+  struct stat errors {};
+  if (::fstat(STDERR_FILENO, &errors) != 0) return;
+  if (!S_ISFIFO(errors.st_mode) && !S_ISSOCK(errors.st_mode) && ::getppid() != 0) return;
+  ::dprintf(STDERR_FILENO, "%s, so it runs alone. Set LANDFALL_SIZE=1 if it should\n", lone_words);
 }
 
 }  // namespace
@@ -40,14 +53,19 @@ Notes Notes::parse(std::string_view text) {
   Notes notes;
   if (text.empty()) return notes;
   std::from_chars(text.begin(), text.begin() + 1, notes.sum);
-  std::from_chars(text.begin() + 1, text.end(), notes.life, 16);
+  const char* const end = std::from_chars(text.begin() + 1, text.end(), notes.life, 16).ptr;
+  if (end != text.end()) std::from_chars(end + 1, text.end(), notes.process);
   return notes;
 }
 
+void note_lack_of_size() { lacks_size = true; }
+
 void begin_notes(std::uint64_t life, bool is_alone) {
+  if (lacks_size.exchange(false) && is_alone) tell_of_running_alone();
   if (is_alone) return;  // It may be a tool that a rank runs, which does not speak for that rank.
   path = std::getenv(notes_variable);  // NOLINT(concurrency-mt-unsafe): we never set one
   own_life = life;
+  own_process = ::getpid();
   own_sum = 0;
   leave_note(Note::joined);
 }

@@ -34,6 +34,8 @@ wire::Secret secret_from_text(std::string_view text) {
 
 wire::Secret with_name(wire::Secret secret, std::string_view job_id, std::string_view stage) {
   if (!job_id.empty()) hash_into(secret.job, job_id);
+  // `landfall run --hosts` adds a dot and an ending to the user's id, and Slurm's has its step.
+  secret.names = {hash_of_stage(job_id), hash_of_stage(job_id.substr(0, job_id.rfind('.')))};
   secret.stage = hash_of_stage(stage);
   return secret;
 }

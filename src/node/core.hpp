@@ -83,7 +83,7 @@ class Core : public std::enable_shared_from_this<Core> {
   std::mutex leaving_mutex_;
   Function<void()> before_leaving_;
   Refusals refusals_{loop};
-  Observers observers_{loop};
+  Observers observers_{loop, views};
   os::Thread thread_;
   std::once_flag joined_;
   std::atomic<bool> closing_ = false;

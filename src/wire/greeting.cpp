@@ -14,6 +14,10 @@ std::uint32_t checksum_of(const Challenge& challenge) {
   return checksum(bytes_of(challenge).first(offsetof(Challenge, checksum)));
 }
 
+bool is_observers(const Greeting& greeting) {
+  return greeting.purpose >= Purpose::status && greeting.is_answer == 0;
+}
+
 /// Keyed BLAKE2b of the greeting, with the nonce and the job's id standing where the signature
 /// goes.
 auto signature_of(Greeting greeting, const Secret& secret, const Nonce& nonce) {
@@ -54,10 +58,13 @@ std::string fault_in(const Challenge& challenge) {
 
 void sign(Greeting& greeting, const Secret& secret, const Nonce& their_nonce) {
   greeting.stage = secret.stage;
+  if (is_observers(greeting)) greeting.target_life = secret.names.front();
   greeting.signature = signature_of(greeting, secret, their_nonce);
 }
 
 bool is_signed(const Greeting& greeting, const Secret& secret, const Nonce& my_nonce) {
+  const std::uint64_t name = is_observers(greeting) ? greeting.target_life : 0;
+  if (name != 0 && name != secret.names.front() && name != secret.names.back()) return false;
   const auto expected = signature_of(greeting, secret, my_nonce);
   return crypto_verify_32(expected.data(), greeting.signature.data()) == 0;
 }

@@ -25,6 +25,8 @@ struct Secret {
   std::array<std::uint8_t, 16> job{};  ///< Tells apart the jobs that share a key.
   std::uint64_t stage = 0;             ///< Tells apart those that share an id too. It is a hash.
   Run run{};                           ///< Once set, processes of another run are strangers.
+  /// Hashes of the ids by which an observer may name the job. The first is what it sends itself.
+  std::array<std::uint64_t, 2> names{};
 
   bool operator==(const Secret&) const = default;
 };
@@ -54,7 +56,7 @@ enum class Purpose : std::uint8_t {
   trial,      ///< Tests a route. `session` is its `Route::Kind`, plus the rank of any relay.
   call_back,  ///< The acceptor asked for it, for its dial `session`. The two then swap roles.
   relay,      ///< The acceptor is to dial rank `session`, and pass on all that follows.
-  // These come from observers, who need the key but not the job's id.
+  // These come from observers, who need the key. `target_life` names the job, or is 0 for any.
   status,  ///< `accepted` brings a report in JSON.
   roster,  ///< Answered as `join` is.
 };

@@ -78,6 +78,15 @@ TEST_P(Silence, ThatOutlastsAShortOutageEndsNothing) {
   EXPECT_EQ(finish(), 0) << errors();
 }
 
+TEST_P(Silence, BehindUnreadOutputEndsNothingThoughNoProbeGetsThrough) {
+  start(on_hosts({GetParam() ? "--agents=yes" : "--agents=no", "-n", "2", "--", "sh", "-c",
+                  R"(yes $(printf %0999d 0) | head -n 20000 >&2)"}),
+        R"(mkfifo "$WORK/unread"; exec 2<>"$WORK/unread")");
+  std::this_thread::sleep_for(52s);
+  EXPECT_EQ(lines_of(contents_of(file("unread"))).size(), 40'000);
+  EXPECT_EQ(finish(), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Agents, Silence, testing::Bool());
 
 }  // namespace

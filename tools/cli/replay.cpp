@@ -159,8 +159,9 @@ std::string note(const ReplayArguments& arguments, const replay::Report& report)
 void publish(const ReplayArguments& arguments, const replay::Report& report) {
   const std::string text =
       arguments.json ? to_json(report).dump() + '\n' : summary(report) + note(arguments, report);
-  if (arguments.outbox.empty()) return print_report(text);
-  hand_over_report(arguments.outbox, text);
+  if (!arguments.outbox.empty()) return hand_over_report(arguments.outbox, text);
+  print_report(text);
+  if (!arguments.checkpoint_dir.empty()) secure_report(text, arguments.checkpoint_dir);
 }
 
 /// Ends the process with `cause`, unless the thread is stopped first. Closing waits for every peer,

@@ -14,14 +14,29 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds look_period{20};
+constexpr std::chrono::seconds time_for_a_receipt{10};
 
 }  // namespace
 
 void print_report(const std::string& text) {
   launch::print_whole(stdout, text);
-  // A pipe or a terminal cannot be synced.
-  if (std::ferror(stdout) != 0 || (::fdatasync(STDOUT_FILENO) != 0 && errno != EINVAL))
+  if (!launch::is_all_written(stdout))
     throw std::system_error(errno, std::generic_category(), "cannot print the report");
+}
+
+void secure_report(const std::string& text, const fs::path& folder) {
+  using launch::receipt::Answer;
+  const Answer answer = launch::receipt::await(time_for_a_receipt);
+  if (answer == Answer::refused) throw std::runtime_error("the launcher cannot print the report");
+  if (answer == Answer::written) return;
+  const fs::path path = folder / "replay-report";
+  fs::create_directories(folder);
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "ae"),
+                                                             std::fclose);
+  if (!file || std::fputs(text.c_str(), file.get()) < 0 || std::fflush(file.get()) != 0 ||
+      !launch::is_all_written(file.get())) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
+  }
 }
 
 void hand_over_report(const fs::path& outbox, const std::string& text) {

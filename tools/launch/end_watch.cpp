@@ -28,10 +28,7 @@ constexpr std::size_t most_held_bytes = 256 << 20;
 }  // namespace
 
 EndWatch::EndWatch(RankSet& ranks, Hosts hosts)
-    : ranks_(ranks),
-      hosts_(std::move(hosts)),
-      longest_silence_(keeper::longest_silence()),
-      next_look_(Clock::now() + period) {}
+    : ranks_(ranks), hosts_(std::move(hosts)), next_look_(Clock::now() + period) {}
 
 Clock::time_point EndWatch::look_after(const std::set<Rank>& live) {
   std::erase_if(watches_, [&](const auto& entry) {
@@ -70,7 +67,7 @@ Clock::time_point EndWatch::look_after(const std::set<Rank>& live) {
 
 bool EndWatch::is_stopped(Rank rank) const {
   const auto watch = watches_.find(rank);
-  return watch != watches_.end() && watch->second.silence < 4 * period &&
+  return watch != watches_.end() && watch->second.silence.length() < 4 * period &&
          ranks_.last_pulse_of(rank).ends_with('T');
 }
 
@@ -83,33 +80,31 @@ void EndWatch::look_at(Rank rank, Watch& watch) {
     is_stuck = is_stuck || (level.is_full && !watch.levels.empty() && level == watch.levels[index]);
   }
   if (levels != watch.levels) watch.farewell = ranks_.farewell_of(rank);
-  // A pulse may be waiting for room. Before the first, the command may still be on its way.
-  const bool is_silent = levels == watch.levels &&
-                         std::ranges::none_of(levels, &Seams::Level::is_full) &&
-                         !ranks_.last_pulse_of(rank).empty();
-  if (!is_silent) watch.silence = watch.excused = {};
+  const bool has_more = levels != watch.levels;
+  const bool is_full = std::ranges::any_of(levels, &Seams::Level::is_full);
   watch.levels = std::move(levels);
   if (is_stuck && !watch.farewell) ask_host(rank, watch);
-  if (is_silent) count_silence(rank, watch);
-  // A full pipe would hide an outage, after which only a probe keeps the host from ending the rank.
-  watch.stuck_for = is_stuck ? watch.stuck_for + since_last_look_ : Clock::duration{};
-  if (watch.stuck_for >= longest_silence_ / 3) answers_probes(rank);
+  // Before the first pulse, the command may still be on its way.
+  if (!is_full && watch.silence.length() == 0s && ranks_.last_pulse_of(rank).empty()) return;
+  // What ssh has been holding proves nothing, unless it is more than ssh can hold.
+  const bool is_heard = watch.silence.is_making_room() ? watch.bytes_to_take == 0 : has_more;
+  is_heard ? watch.silence.end(/*is_blocked=*/is_full && !(is_stuck && has_more))
+           : count_silence(rank, watch, is_full);
 }
 
-bool EndWatch::answers_probes(Rank rank) {
-  return probes_.has_answered(hosts_.probe(rank), Clock::now() - longest_silence_ / 3);
-}
-
-void EndWatch::count_silence(Rank rank, Watch& watch) {
-  watch.silence += since_last_look_;
-  if (watch.silence >= longest_silence_) {
-    hosts_.disconnect(rank);
-    ranks_.process(rank).regard_as_ended({no_connection});
-    ranks_.process(rank).signal(SIGKILL);
-  } else if (watch.excused < 4 * longest_silence_ && watch.silence >= longest_silence_ / 3 &&
-             answers_probes(rank)) {
-    watch.excused += std::exchange(watch.silence, {});
+void EndWatch::count_silence(Rank rank, Watch& watch, bool is_full) {
+  Silence& silence = watch.silence;
+  silence.grow(since_last_look_);
+  if (silence.wants_probe() &&
+      probes_.has_answered(hosts_.probe(rank), Clock::now() - silence.probe_period())) {
+    is_full ? silence.end(/*is_blocked=*/true) : silence.note_answer();
   }
+  // A host may take no new logins, as when a ticket has run out, and yet be well.
+  if (is_full && silence.begin_to_make_room()) watch.bytes_to_take = bytes_an_answer;
+  if (!silence.is_fatal()) return;
+  hosts_.disconnect(rank);
+  ranks_.process(rank).regard_as_ended({no_connection});
+  ranks_.process(rank).signal(SIGKILL);
 }
 
 void EndWatch::ask_host(Rank rank, Watch& watch) {

@@ -11,6 +11,7 @@
 
 #include "launch/host_probes.hpp"
 #include "launch/rank_set.hpp"
+#include "launch/silence.hpp"
 
 namespace landfall::launch {
 
@@ -49,9 +50,7 @@ class EndWatch {
   struct Watch {
     unsigned restarts = 0;
     std::vector<Seams::Level> levels{};  ///< Of its pipes, at the last look.
-    Clock::duration silence{};
-    Clock::duration excused{};    ///< Earlier silence, after which a probe was answered.
-    Clock::duration stuck_for{};  ///< For how long one of its pipes has been full.
+    Silence silence{};
     std::optional<Exit> farewell{};
     std::shared_ptr<Question> question{};
     Clock::time_point ask_from{};
@@ -59,8 +58,7 @@ class EndWatch {
   };
 
   void look_at(Rank rank, Watch& watch);
-  void count_silence(Rank rank, Watch& watch);
-  bool answers_probes(Rank rank);
+  void count_silence(Rank rank, Watch& watch, bool is_full);
   void ask_host(Rank rank, Watch& watch);
   static void take_answer(Watch& watch);
   void take_output(Rank rank, Watch& watch);
@@ -68,7 +66,6 @@ class EndWatch {
   RankSet& ranks_;
   Hosts hosts_;
   HostProbes probes_{ranks_.guardian()};
-  Clock::duration longest_silence_;
   std::map<Rank, Watch> watches_;
   /// None is ended early, since its ssh may have come to carry other connections.
   std::vector<std::shared_ptr<Question>> questions_;

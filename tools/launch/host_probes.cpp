@@ -27,7 +27,9 @@ bool HostProbes::has_answered(const Command& command, Clock::time_point since) {
       lingering_.push_back(std::move(attempt));
   }
   if (probe.answered_at > since) return true;
-  if (Clock::now() - probe.began_at < attempt_period) return false;
+  const bool has_failed = !probe.attempts.empty() && probe.attempts.back()->wait_for({});
+  if (Clock::now() - probe.began_at < (has_failed ? attempt_period / 2 : attempt_period))
+    return false;
   if (probe.attempts.empty()) std::filesystem::remove(probe.answer);
   if (probe.attempts.size() == most_attempts) probe.attempts.erase(probe.attempts.begin());
   probe.attempts.push_back(

@@ -133,10 +133,23 @@ JobStatus status_of(std::span<const Ending> endings, const History& log, const D
                         ending.rank)};
   }
   const auto has_joined = [](const Ending& ending) { return ending.notes.has(Note::joined); };
-  if (demands.must_be_joined && log.jobs().empty() && std::ranges::none_of(endings, has_joined)) {
+  const bool has_no_job = log.jobs().empty() && std::ranges::none_of(endings, has_joined);
+  if (has_no_job && demands.must_be_joined) {
     return {EXIT_FAILURE,
             "no rank has joined the job that --stage names. If a wrapper or container clears the "
             "environment, each ran as a job of its own: have it pass on the LANDFALL_ variables"};
+  }
+  std::set<Rank> lone_ranks;
+  for (const Ending& ending : endings) {
+    if (ending.notes.has_run_alone && !has_joined(ending)) lone_ranks.insert(ending.rank);
+  }
+  if (lone_ranks.size() > 1) {
+    return {
+        EXIT_FAILURE,
+        fmt::format("{} ranks ran as jobs of their own, since a wrapper or container has cleared "
+                    "their environment: have it pass on the LANDFALL_ variables, and give a "
+                    "--stage",
+                    lone_ranks.size())};
   }
   return check_size(endings, log, demands.min_ranks);
 }

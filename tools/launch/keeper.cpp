@@ -37,17 +37,18 @@ constexpr const char* servant =
     R"sh(kill -s CONT "$keeper";; esac; }; )sh"
     R"sh(end() { pass_on KILL; rm -r "$folder"; kill -s KILL 0; }; )sh"
     // It runs all the time, so unlike `list` it starts no process. A child counts only if
-    // it has a node, since a rank that works may keep another child stopped.
-    R"sh(is_stopped() { for process; do children=; read -r line <"/proc/$process/stat" && )sh"
-    R"sh(case $line in *") T "*) [ "$process" = "$rank" ] && return 0; )sh"
+    // it has or had a node, since a rank that works may keep another child stopped.
+    R"sh(is_stopped() { for process; do read -r line <"/proc/$process/stat" && )sh"
+    R"sh(case $line in *") T "*) case $process in "$rank" | "$joined") return 0;; esac; )sh"
     R"sh(for name in "/proc/$process/task/"*/comm; do )sh"
     R"sh(read -r name <"$name" && [ "$name" = lf-control ] && return 0; done;; esac; )sh"
-    R"sh(read -r children <"/proc/$process/task/$process/children"; )sh"
-    R"sh(is_stopped $children && return 0; done; return 1; }; )sh"
+    R"sh(for list in "/proc/$process/task/"*/children; do children=; read -r children <"$list"; )sh"
+    R"sh(is_stopped $children && return 0; done; done; return 1; }; )sh"
     // It must not outlive the keeper, whose number may soon be another's. Only that holds the pipe.
     // The pulses have a process of their own, since they wait while nobody reads the rank's errors.
     R"sh(if [ -p "$folder/alive" ]; then )sh"
-    R"sh(while :; do is_stopped $rank && state=T || state=R; )sh"
+    R"sh(while :; do { read -r _ && read -r joined; } <"$folder/notes"; )sh"
+    R"sh(is_stopped $rank && state=T || state=R; )sh"
     R"sh(echo "landfall-end-${LANDFALL_LAUNCH}pulse00$state" >&4; sleep 2 4>&-; done 3<&- & )sh"
     R"sh(speaker=$!; )sh"
     R"sh({ read -r _ <&6; kill -s KILL $speaker; end; } 3<&- 4>&- & fi; exec 4>&-; )sh"
@@ -56,10 +57,12 @@ constexpr const char* servant =
     // Sleeps are counted, so that a pause of the whole host ends nothing. Until the trap is set,
     // this signal is ignored.
     R"sh({ silence=0; trap silence=0 URG; while [ $silence -lt "$4" ]; do )sh"
-    R"sh(silence=$((silence + 2)); sleep 2 || silence=0; done; end; } 3<&- & watchdog=$!; )sh"
+    R"sh(silence=$((silence + 1)); sleep 1 || silence=0; done; end; } 3<&- & watchdog=$!; )sh"
     R"sh(echo $watchdog >"$folder/watchdog"; )sh"
     R"sh({ while read -r order; do )sh"
     R"sh(case $order in end_if_stopped) end_if_stopped;; landfall-end-*) kill -s URG $watchdog;; )sh"
+    R"sh(written | refused) mv "$folder/notes.asked" "$folder/notes.$order";; )sh"
+    R"sh(*" "*) echo "${order#* }" >>"$LANDFALL_MOVES";; )sh"
     R"sh(*) pass_on "$order";; esac; done; )sh"
     R"sh(rm -r "$folder"; pass_on KILL; kill -s KILL 0; } <&3 &)sh";
 
@@ -67,13 +70,14 @@ constexpr const char* script =
     R"sh(tag=.$LANDFALL_LAUNCH.$LANDFALL_RANK; cd "$1" && folder=$(mktemp -d --suffix="$tag") || exit; )sh"
     R"sh(servant=$2 silence=$3; shift 3; )sh"
     R"sh(export LANDFALL_SECRET_FILE="$folder/secret" LANDFALL_HOSTS="$folder/hosts"; )sh"
-    R"sh(for file in "$LANDFALL_SECRET_FILE" "$LANDFALL_HOSTS"; do )sh"
+    R"sh(export LANDFALL_MOVES="$folder/moves"; )sh"
+    R"sh(for file in "$LANDFALL_SECRET_FILE" "$LANDFALL_HOSTS" "$LANDFALL_MOVES"; do )sh"
     R"sh((umask 077; until read -r _ text _ || exit; [ "$text" = . ]; do )sh"
     R"sh(echo "$text"; done >"$folder/text"; base64 -d "$folder/text" >"$file") || )sh"
     R"sh({ rm -r "$folder"; exit 1; }; done; )sh"
     // A terminal would mix the echo of each pulse into the rank's lines.
     R"sh([ -t 0 ] && stty -echo; )sh"
-    R"sh(export LANDFALL_NOTES="$folder/notes"; )sh"
+    R"sh(export LANDFALL_NOTES="$folder/notes"; ln -s /proc/$$/fd/1 "$folder/notes.out"; )sh"
     R"sh([ "$LANDFALL_SIZE" = 1 ] || exec 9>"$folder/landfall-rank"; )sh"
     // An earlier process of this rank may have outlived its connection, and would hold its port.
     R"sh(end_earlier() { for end in "${folder%/*}"/*"$tag/end"; do for _ in $(seq 40); do )sh"
@@ -117,11 +121,13 @@ std::string digits_of(unsigned restarts) { return fmt::format("{:05}", restarts 
 
 }  // namespace
 
-std::chrono::seconds longest_silence() {
+std::chrono::seconds longest_outage() {
   using std::chrono::seconds;
   return 5 * std::clamp(std::chrono::ceil<seconds>(bootstrap::peer_timeout_from_environment()),
                         seconds(6), seconds(86'400));
 }
+
+std::chrono::seconds longest_silence() { return longest_outage() + std::chrono::seconds(6); }
 
 Command around(const Command& program) {
   return wrapped(
@@ -163,19 +169,22 @@ Command probe(const std::string& launch) {
   return {"/bin/sh", "-c", probe_script, "landfall", launch, is_there};
 }
 
-std::string input(const std::string& secret, const std::string& hosts) {
+std::string input(const std::string& file) {
   // A terminal cuts lines at 4 KiB.
   constexpr std::ptrdiff_t line_bytes = 128;
   std::string lines;
   const auto add = [&](const std::string& text) {
     lines += fmt::format("{0} {1} {0}\n", Cue::unprintable, text);
   };
-  for (const std::string& file : {absl::Base64Escape(secret), absl::Base64Escape(hosts)}) {
-    for (const auto piece : absl::StrSplit(file, absl::ByLength(line_bytes)))
-      add(std::string(piece));
-    add(".");
-  }
+  const std::string text = absl::Base64Escape(file);
+  for (const auto piece : absl::StrSplit(text, absl::ByLength(line_bytes), absl::SkipEmpty()))
+    add(std::string(piece));
+  add(".");
   return lines;
+}
+
+std::string order_to_note(const std::string& move) {
+  return fmt::format("{} {}", Cue::unprintable, move);
 }
 
 }  // namespace landfall::launch::keeper

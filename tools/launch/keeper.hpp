@@ -9,18 +9,21 @@
 #include "landfall/types.hpp"
 #include "launch/command.hpp"
 
-// The shell script that stands between ssh and a rank on another host. The secret and the hosts
-// file come on its standard input, so no command line shows them. Then come orders, one a line: a
-// signal's name, `end_if_stopped`, or a pulse. It ends the rank when the input ends, when no pulse
-// has come for `longest_silence`, or when the rank is restarted. It sends pulses of its own, as
-// cues on standard error.
+// The shell script that stands between ssh and a rank on another host. The secret, the hosts
+// file and the list of moves come on its standard input, so no command line shows them. Then come
+// orders, one a line: a signal's name, `end_if_stopped`, a receipt, a move or a pulse. It ends the
+// rank when the input ends, when no pulse has come for `longest_silence`, or when the rank is
+// restarted. It sends pulses of its own, as cues on standard error.
 namespace landfall::launch::keeper {
 
 inline constexpr const char* end_if_stopped = "end_if_stopped";
 inline constexpr const char* has_ended = "landfall-has-ended";
 inline constexpr const char* is_there = "landfall-is-there";
 
-/// For so long the launcher and a host wait for each other: five peer timeouts, and 30 s at least.
+/// An outage between the launcher and a host that ends no rank: five peer timeouts, and 30 s at
+/// least.
+std::chrono::seconds longest_outage();
+/// For so long they wait for each other. Silence begins before an outage, and ends only after it.
 std::chrono::seconds longest_silence();
 
 /// `program` under a keeper, in this process's working folder.
@@ -40,6 +43,11 @@ Command await_end(const std::string& launch, Rank rank);
 Command probe(const std::string& launch);
 
 /// A terminal on the way would echo it, so each line begins and ends with `Cue::unprintable`.
-std::string input(const std::string& secret, const std::string& hosts);
+std::string input(const std::string& file);
+inline std::string input(const std::string& secret, const std::string& hosts) {
+  return input(secret) + input(hosts);
+}
+/// Adds a line to the list of moves.
+std::string order_to_note(const std::string& move);
 
 }  // namespace landfall::launch::keeper

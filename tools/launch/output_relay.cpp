@@ -16,6 +16,7 @@
 #include <mutex>
 #include <span>
 
+#include "bootstrap/text.hpp"
 #include "launch/system.hpp"
 
 namespace landfall::launch {
@@ -45,7 +46,8 @@ std::size_t unread_bytes_in(const os::Descriptor& pipe) {
 }
 
 ssize_t read_watched(const LabelledPipe& pipe, int fd, std::span<char> bytes) {
-  return pipe.farewell->watch(bytes, [&] { return ::read(fd, bytes.data(), bytes.size()); });
+  const auto read = [&] { return ::read(fd, bytes.data(), bytes.size()); };
+  return pipe.farewell->watch(bytes, [&] { return pipe.lone_words->watch(bytes, read); });
 }
 
 class LineReader {
@@ -85,16 +87,23 @@ class LineReader {
 
   void print_lines(std::string_view text) {
     std::string lines;
+    bool wants_receipt = false;
     for (std::size_t end = 0; (end = text.find('\n')) != std::string_view::npos;) {
       unfinished_.append(text.substr(0, end));
       text.remove_prefix(end + 1);
       if (pipe_.farewell->strip(unfinished_)) continue;
-      if (!pipe_.farewell->is_echo(unfinished_))
+      if (bootstrap::trim(unfinished_).ends_with(receipt::request)) {
+        wants_receipt = true;
+      } else if (!pipe_.farewell->is_echo(unfinished_)) {
         lines.append(pipe_.label).append(unfinished_).push_back('\n');
+      }
       unfinished_.clear();
     }
     unfinished_.append(text);
     print_whole(pipe_.destination, lines);
+    if (!wants_receipt) return;
+    using enum receipt::Answer;
+    *pipe_.answer = is_all_written(pipe_.destination) ? written : refused;
   }
 
   LabelledPipe pipe_;
@@ -252,6 +261,12 @@ OutputRelay::~OutputRelay() { stop(); }
 void OutputRelay::stop() {
   std::ignore = ::write(stop_pipe_.get(), "", 1);
   threads_.clear();
+}
+
+bool is_all_written(std::FILE* destination) {
+  // A pipe or a terminal cannot be synced.
+  return std::ferror(destination) == 0 &&
+         (::fdatasync(::fileno(destination)) == 0 || errno == EINVAL);
 }
 
 void print_whole(std::FILE* destination, std::string_view text) {

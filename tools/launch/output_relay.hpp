@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <cstdio>
 #include <deque>
@@ -12,7 +13,9 @@
 #include <thread>
 #include <vector>
 
+#include "bootstrap/notes.hpp"
 #include "launch/cue.hpp"
+#include "launch/receipt.hpp"
 #include "os/descriptor.hpp"
 
 namespace landfall::launch {
@@ -53,6 +56,10 @@ struct LabelledPipe {
   std::FILE* destination = nullptr;
   std::shared_ptr<Cue> farewell = std::make_shared<Cue>("");
   std::shared_ptr<Seams> seams = std::make_shared<Seams>();
+  std::shared_ptr<Cue> lone_words = std::make_shared<Cue>(bootstrap::lone_words);
+  /// For the supervisor to pass on.
+  std::shared_ptr<std::atomic<receipt::Answer>> answer =
+      std::make_shared<std::atomic<receipt::Answer>>(receipt::Answer::none);
 };
 
 /// Makes named pipes and copies whole lines out of them, for any number of writers in turn.
@@ -75,5 +82,7 @@ class OutputRelay {
 
 /// Writes `text` so that no relayed line lands inside it.
 void print_whole(std::FILE* destination, std::string_view text);
+/// Whether all that has been printed there has been taken, and is on the disk if that is a file.
+bool is_all_written(std::FILE* destination);
 
 }  // namespace landfall::launch

@@ -77,7 +77,8 @@ void RankSet::launch(Rank rank, const Command& command) {
   slot.process = slot.spec.starter ? slot.spec.starter(spec) : std::make_unique<Process>(spec);
   input.childs = {};
   slot.remote_input = InputQueue(std::move(input.ours));
-  if (slot.spec.remote_input) slot.remote_input.write(*slot.spec.remote_input);
+  if (slot.spec.remote_input)
+    slot.remote_input.write(*slot.spec.remote_input + keeper::input(moves_));
 }
 
 Process& RankSet::set_aside(Rank rank) {
@@ -110,10 +111,12 @@ std::optional<Exit> RankSet::farewell_of(Rank rank) const {
 }
 
 bootstrap::Notes RankSet::notes_of(Rank rank) const try {
-  if (!is_remote(rank)) return bootstrap::Notes::parse(contents_of(notes_file(rank)));
   bootstrap::Notes notes;
-  for (const LabelledPipe& pipe : slots_[rank].pipes)
+  if (!is_remote(rank)) notes = bootstrap::Notes::parse(contents_of(notes_file(rank)));
+  for (const LabelledPipe& pipe : slots_[rank].pipes) {
     notes.sum |= keeper::notes_in(pipe.farewell->marks(pipe.path), slots_[rank].restarts).sum;
+    if (!pipe.lone_words->marks(pipe.path).empty()) notes.has_run_alone = true;
+  }
   return notes;
 } catch (const std::system_error&) {
   return {};
@@ -153,6 +156,24 @@ std::string RankSet::last_pulse_of(Rank rank) const {
 
 void RankSet::end_if_stopped(Rank rank) {
   slots_.at(rank).remote_input.write(fmt::format("{}\n", keeper::end_if_stopped));
+}
+
+void RankSet::pass_on_receipts() {
+  using enum receipt::Answer;
+  for (Rank rank = 0; rank < size(); ++rank) {
+    for (const LabelledPipe& pipe : slots_[rank].pipes) {
+      const receipt::Answer answer = pipe.answer->exchange(none);
+      if (answer == none) continue;
+      is_remote(rank)
+          ? slots_[rank].remote_input.write(answer == written ? "written\n" : "refused\n")
+          : receipt::give(notes_file(rank), answer == written);
+    }
+  }
+}
+
+void RankSet::tell_of_move(const std::string& line) {
+  moves_ += line;
+  for (Slot& slot : slots_) slot.remote_input.write(keeper::order_to_note(line));
 }
 
 void RankSet::pass_on(int signal_number) {

@@ -57,7 +57,7 @@ class RankSet {
   [[nodiscard]] bool has_earlier_proxies() const;
   /// What the present process has told of its end, once all of its output has come.
   [[nodiscard]] std::optional<Exit> farewell_of(Rank rank) const;
-  /// Of the present process, once it has ended.
+  /// Of the present process. A remote one's come only once it has ended.
   [[nodiscard]] bootstrap::Notes notes_of(Rank rank) const;
   /// Whether output has come since the last such question, or waits for room in the rank's pipes.
   [[nodiscard]] bool has_more_output(Rank rank);
@@ -75,6 +75,9 @@ class RankSet {
   void end_if_stopped(Rank rank);
   /// Has the keeper of a remote rank that has ended clean up, as it does when ssh exits.
   void hang_up(Rank rank) { slots_.at(rank).remote_input = {}; }
+  void pass_on_receipts();
+  /// Adds a line to the list of `bootstrap::Moves` of every remote rank, now and later.
+  void tell_of_move(const std::string& line);
   /// Sends a signal to every rank, wherever it runs.
   void pass_on(int signal_number);
   /// False while some proxy has yet to make room for its input.
@@ -102,6 +105,7 @@ class RankSet {
   [[nodiscard]] std::filesystem::path notes_file(Rank rank) const;
 
   Output output_;
+  std::string moves_;
   const Guardian& guardian_;
   std::optional<OutputRelay> relay_;
   std::vector<Slot> slots_;  // Destroyed first, so that the relay gets their last output.

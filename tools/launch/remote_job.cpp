@@ -128,7 +128,7 @@ std::string id_of(const std::string& launch) {
 Command option_assignments(Environment environment, const std::string& launch) {
   environment.merge(current_environment());
   for (const char* ours :
-       {"PID", "NOTES", "RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST", "SECRET_FILE"}) {
+       {"PID", "NOTES", "MOVES", "RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST", "SECRET_FILE"}) {
     environment.erase(std::string("LANDFALL_") + ours);
   }
   environment["LANDFALL_JOB_ID"] = id_of(launch);
@@ -155,7 +155,7 @@ Hosts ways_to_hosts(const RemoteJobSpec& spec, const std::vector<HostSlot>& slot
           [&](Rank rank) { return from_afar(spec, slots[rank], keeper::probe(launch)); },
           [&slots, agents](Rank rank) {
             if (agents != nullptr)
-              agents->disconnect(login_of(slots[rank]), keeper::longest_silence() / 2);
+              agents->disconnect(login_of(slots[rank]), keeper::longest_outage() / 2);
           }};
 }
 
@@ -193,7 +193,7 @@ std::unique_ptr<Agents> start_agents(const RemoteJobSpec& spec, std::vector<Host
 Command default_remote_start() {
   // A host that has died never closes or takes a connection. Once ssh has connected, it must not
   // give up before the launcher does, whose probes may make that five times as long.
-  const auto seconds = keeper::longest_silence().count() / 5;
+  const auto seconds = keeper::longest_outage().count() / 5;
   return {"ssh",
           "-o",
           "BatchMode=yes",
@@ -256,7 +256,9 @@ int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery) {
                        .starter = starter});
   };
   const auto move_to_spare = [&](Rank rank, bool is_host_lost) {
-    return take_spare_for(slots[rank], is_host_lost, spares);
+    auto host = take_spare_for(slots[rank], is_host_lost, spares);
+    if (host) ranks.tell_of_move(fmt::format("{} {}", rank, as_hosts_file({&slots[rank], 1})));
+    return host;
   };
   return supervise(
       ranks, {.start = start,

@@ -69,6 +69,7 @@ class Supervisor {
       }
       if (log_ != nullptr)
         wake_at = std::min(Clock::now() + log_period, wake_at.value_or(Clock::time_point::max()));
+      ranks_.pass_on_receipts();
       if (!ranks_.flush_inputs()) wake_at = Clock::now() + pause_for_input;
       for (const int number : signals_.take(wake_at)) handle_signal(number);
       if (deadline_ && Clock::now() >= *deadline_) escalate();
@@ -171,9 +172,10 @@ class Supervisor {
     const auto groups =
         end_watch_ ? std::set<pid_t>() : groups_with_a_stopped_process(/*must_have_a_node=*/true);
     const bool are_all_stopped = std::ranges::all_of(live_, [&](Rank rank) {
-      return end_watch_
-                 ? end_watch_->is_stopped(rank)
-                 : ranks_.process(rank).stopped() || groups.contains(ranks_.process(rank).pid());
+      if (end_watch_) return end_watch_->is_stopped(rank);
+      const pid_t own = ranks_.process(rank).pid();
+      return ranks_.process(rank).stopped() || groups.contains(own) ||
+             is_stopped_below(own, ranks_.notes_of(rank).process);
     });
     stopped_for_ = are_all_stopped ? stopped_for_ + stop_period : Clock::duration{};
     // A host's word may be a few seconds old.

@@ -60,24 +60,42 @@ bool has_a_node(const std::filesystem::path& process) {
   return false;
 }
 
+/// All zeros if the process has gone.
+struct Stat {
+  explicit Stat(const std::filesystem::path& process) {
+    std::string line;
+    std::getline(std::ifstream(process / "stat"), line);
+    std::istringstream(line.substr(line.rfind(')') + 1)) >> state >> parent >> group;
+  }
+
+  char state = 0;
+  pid_t parent = 0;
+  pid_t group = 0;
+};
+
+/// The /proc of another namespace numbers processes otherwise.
+bool is_proc_ours() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self", error) == std::to_string(::getpid());
+}
+
 }  // namespace
+
+bool is_stopped_below(pid_t ancestor, pid_t process) {
+  const auto stat_of = [](pid_t id) { return Stat("/proc/" + std::to_string(id)); };
+  if (!is_proc_ours() || stat_of(process).state != 'T') return false;
+  while (process != 0 && process != ancestor) process = stat_of(process).parent;
+  return process == ancestor;
+}
 
 std::set<pid_t> groups_with_a_stopped_process(bool must_have_a_node) {
   std::set<pid_t> groups;
   std::error_code error;
-  // The /proc of another namespace numbers processes otherwise.
-  if (std::filesystem::read_symlink("/proc/self", error) != std::to_string(::getpid())) return {};
+  if (!is_proc_ours()) return {};
   for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
        entry.increment(error)) {
-    std::string line;
-    std::getline(std::ifstream(entry->path() / "stat"), line);
-    std::istringstream after_name(line.substr(line.rfind(')') + 1));
-    char state = 0;
-    pid_t parent = 0;
-    pid_t group = 0;
-    if (after_name >> state >> parent >> group && state == 'T' &&
-        (!must_have_a_node || has_a_node(*entry)))
-      groups.insert(group);
+    const Stat stat(entry->path());
+    if (stat.state == 'T' && (!must_have_a_node || has_a_node(*entry))) groups.insert(stat.group);
   }
   return groups;
 }
@@ -155,6 +173,7 @@ std::vector<Rank> Surveyor::judge(const std::string& report) {
   const auto may_be_stopped = [&](Rank rank) {
     if (ranks_.is_remote(rank) || ranks_.process(rank).stopped()) return true;
     if (!is_lost[rank] && !are_all_needed) return false;
+    if (is_stopped_below(ranks_.process(rank).pid(), ranks_.notes_of(rank).process)) return true;
     if (!stopped_groups) stopped_groups = groups_with_a_stopped_process();
     return stopped_groups->contains(ranks_.process(rank).pid());
   };

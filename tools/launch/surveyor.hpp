@@ -12,6 +12,8 @@ namespace landfall::launch {
 
 /// The process groups in which a signal has stopped some process, as one under a rank's script.
 std::set<pid_t> groups_with_a_stopped_process(bool must_have_a_node = false);
+/// Whether a signal has stopped `process`, and it descends from `ancestor`.
+bool is_stopped_below(pid_t ancestor, pid_t process);
 
 /// Finds the ranks that hang, by running `landfall status` on the job every so often. That is a
 /// process of its own since it may have to enter the ranks' network, and waits for silent ranks.

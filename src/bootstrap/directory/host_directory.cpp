@@ -5,6 +5,7 @@
 #include "bootstrap/directory/host_mark.hpp"
 #include "bootstrap/directory/resolver.hpp"
 #include "bootstrap/failure.hpp"
+#include "bootstrap/moves.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
 #include "landfall/hosts.hpp"
@@ -36,7 +37,8 @@ void assign_ports(std::vector<HostSlot>& slots, NumberRange ports) {
 
 class HostDirectory final : public Directory {
  public:
-  HostDirectory(const Options& options, Role role) : Directory(options), job_id_(options.job_id) {
+  HostDirectory(const Options& options, Role role)
+      : Directory(options), job_id_(options.job_id), moves_(options.hosts_file) {
     const bool has_file = !options.hosts_file.empty();
     const std::string source = has_file ? options.hosts_file : "the host list";
     slots_ = has_file ? read_hosts_file(source) : parse_hosts(options.host_list, source);
@@ -47,6 +49,7 @@ class HostDirectory final : public Directory {
     if (role == Role::member || options.size > 1) slots_.resize(options.size);
     if (options.first_port != 0) ports_ = {options.first_port, options.last_port};
     assign_ports(slots_, ports_);
+    follow_moves();
     if (options.secret_file.empty()) {
       refuse("{} needs LANDFALL_SECRET_FILE: a private file with the same text on every host",
              source);
@@ -67,6 +70,7 @@ class HostDirectory final : public Directory {
   }
 
   Listing look_up(Rank rank) override {
+    follow_moves();
     const HostSlot& slot = slots_[rank];
     Listing listing = resolver_.look_up(slot.host);
     for (wire::Endpoint& endpoint : listing.endpoints) endpoint.port = slot.port;
@@ -87,6 +91,15 @@ class HostDirectory final : public Directory {
   [[nodiscard]] wire::Secret key() const override { return key_; }
   [[nodiscard]] std::string identity() const override { return job_id_; }
 
+  /// Each move has a port of its own, on which all ranks agree.
+  void follow_moves() {
+    for (const Move& move : moves_.take_new()) {
+      spares_taken_.push_back(move.to);
+      assign_ports(spares_taken_, ports_);
+      if (move.rank < slots_.size()) slots_[move.rank] = spares_taken_.back();
+    }
+  }
+
   /// Listed ports count up from the start of the range, and spare ones down from its end.
   [[nodiscard]] std::uint16_t spare_port(Rank rank) const {
     const auto offset = static_cast<std::uint16_t>(slots_[rank].port - ports_.first);
@@ -95,7 +108,9 @@ class HostDirectory final : public Directory {
 
   NumberRange ports_ = default_ports;
   std::string job_id_;
+  Moves moves_;
   std::vector<HostSlot> slots_;
+  std::vector<HostSlot> spares_taken_;
   wire::Secret key_{};
   Resolver resolver_;
   std::optional<HostMark> mark_;

@@ -52,7 +52,10 @@ std::optional<std::string> Observers::page(std::string_view path) {
   loop_.post([promise](Engine& engine) { promise->set_value(engine.snapshot()); });
   // The loop never runs if its thread could not be started.
   if (snapshot.wait_for(std::chrono::seconds(10)) != std::future_status::ready) return std::nullopt;
-  return path == "/metrics" ? to_prometheus_totals(snapshot.get()) : to_prometheus(snapshot.get());
+  Snapshot taken = snapshot.get();
+  // The engine knows nothing of this wait, which can hold up a job as any other does.
+  if (views_.awaits_view()) ++taken.pending_operations;
+  return path == "/metrics" ? to_prometheus_totals(taken) : to_prometheus(taken);
 }
 
 }  // namespace landfall::detail

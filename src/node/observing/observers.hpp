@@ -5,6 +5,7 @@
 #include "node/observing/http_server.hpp"
 #include "node/observing/sampler.hpp"
 #include "node/observing/tracer.hpp"
+#include "node/views/agent.hpp"
 
 namespace landfall::detail {
 
@@ -16,7 +17,8 @@ os::Descriptor listen_for_scrapes(const Options& options);
 /// None of them needs a worker.
 class Observers {
  public:
-  explicit Observers(net::ControlLoop& loop) : loop_(loop), sampler_(loop) {}
+  Observers(net::ControlLoop& loop, const ViewAgent& views)
+      : loop_(loop), views_(views), sampler_(loop) {}
 
   /// Call it before the loop runs.
   void start(const Options& options, const os::Descriptor& metrics_listener);
@@ -28,6 +30,7 @@ class Observers {
   std::optional<std::string> page(std::string_view path);
 
   net::ControlLoop& loop_;
+  const ViewAgent& views_;
   Sampler sampler_;
   Tracer tracer_;
   std::optional<HttpServer> server_;

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of O19. Ranks 0 and 1 wait in `next_view` for rank 2, whose program hangs. LandfallJobStuck must
 # fire. CONTROL: they wait for it in a barrier. A second here stands for 30.
-# Known issue: LandfallJobStuck has not fired
 source "$(dirname "$0")/../launcher/lib.sh"
 build ../launcher/program
 start_prometheus

@@ -2,7 +2,6 @@
 # A model-made test of O9. A firewall forgets the launcher's connection to a host, which still takes new ones. A rank
 # there then exits with 3. The launcher must see a failure in about 30 s. PATIENCE is how long to wait, in seconds.
 # CONTROL: the host takes no new connection either.
-# Known issue: no rank has failed .* s after
 limit=300
 source "$(dirname "$0")/../user/lib.sh"
 build ../launcher/program

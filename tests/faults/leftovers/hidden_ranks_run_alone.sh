@@ -2,7 +2,6 @@
 # A model-made test of I11. Each rank asks a daemon to run its program, as `docker run` does, so the program has neither
 # the launcher's variables nor its ancestry. The job has no `--stage`. It must be one job, or fail.
 # CONTROL: it has `--stage`, and the LANDFALL_ variables are passed on.
-# Known issue: status 0, and each of three processes was rank 0
 source "$(dirname "$0")/../launcher/lib.sh"
 build ../launcher/program
 for rank in 0 1 2; do

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of V8 and I12. Rank 1 moves to a spare host with two slots in the first stage, and rank 2 follows
 # between the stages. The second stage must run. CONTROL: rank 2 gets another spare host.
-# Known issue: 1 of 2 stages ran: port .* in use
 source "$(dirname "$0")/lib.sh"
 if control; then start_stages 3 4 5; else start_stages 3 '4 slots=2'; fi
 expect out 'saved [0-9]'

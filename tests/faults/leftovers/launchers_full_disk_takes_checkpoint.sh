@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of G9. `landfall run` replays a graph with a checkpoint folder, and its own output goes to a full
 # disk. The next run must resume. CONTROL: the disk has room, so the report is there.
-# Known issue: no report, yet the checkpoint is deleted
 source "$(dirname "$0")/../operator/lib.sh"
 chain graph.csv 2 400
 mkdir disk

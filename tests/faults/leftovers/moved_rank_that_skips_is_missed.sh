@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of V8 and I12. Between two stages, rank 0 is killed and moves to the spare host. Its script skips the
 # finished stage, and comes to the second before the others. That stage must run. CONTROL: it skips nothing.
-# Known issue: 1 of 2 stages ran: .*waited 8 s to join
 source "$(dirname "$0")/lib.sh"
 start_stages 3 4
 within 30 have 3 'done.one.*' || broken "the first stage did not end"

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of O13. A job goes on without its killed rank 2. A second job with the same secret file then puts
 # its rank 2 on that host. `landfall status` of the first must not show it. CONTROL: each job has its own secret.
-# Known issue: status of the first job lists the second job's operations
 source "$(dirname "$0")/../launcher/lib.sh"
 build ../launcher/program
 make_hosts 5

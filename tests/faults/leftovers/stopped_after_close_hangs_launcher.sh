@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of "some ranks have exited, and the rest stay stopped". Rank 1's program, behind a wrapper, is stopped
 # after it has closed its node. The launcher must end it. CONTROL: it is stopped before it closes.
-# Known issue: the launcher still waits
 source "$(dirname "$0")/../launcher/lib.sh"
 build ../launcher/program
 KIND=plain CLOSES=$((1 - CONTROL)) FAILS=1 DELAY_MS=500 SIGNAL=$(kill -l STOP) \

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of "some ranks have exited, and the rest stay stopped", with `--hosts`. A wrapper starts the program
 # from a second thread, and rank 1's is stopped. The launcher must end it. CONTROL: the main thread starts it.
-# Known issue: the launcher still waits
 source "$(dirname "$0")/../launcher/lib.sh"
 build ../launcher/program
 echo '127.0.0.1 slots=3' >hosts

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of O1 and O9. Ranks print their results, nobody reads the launcher's output, and a host loses power.
 # Its ranks must fail in about 30 s. PATIENCE is how long to wait, in seconds. CONTROL: the output is read.
-# Known issue: no rank has failed .* s after
 limit=300
 source "$(dirname "$0")/../user/lib.sh"
 build ../launcher/program

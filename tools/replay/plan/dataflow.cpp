@@ -10,9 +10,10 @@ constexpr std::uint64_t max_uncapped_bytes = 64 << 10;
 
 }  // namespace
 
-Dataflow::Dataflow(const Part& part, const Window& window)
+Dataflow::Dataflow(const Part& part, const Window& window, std::uint64_t relayed_share)
     : part_(part),
       window_(window),
+      relayed_share_(relayed_share),
       consumers_(part.blocks.size(), part.tasks.size(),
                  [&](BlockIndex task) { return part.inputs_of(task); }),
       bytes_before_{0},
@@ -95,6 +96,7 @@ void Dataflow::admit(Actions& actions) {
     reserved_bytes_ += bytes_before_[next_task_ + 1] - bytes_before_[next_task_];
     for (const BlockIndex input : part_.inputs_of(next_task_)) {
       if (input != next_incoming_) continue;
+      reserved_for_relays_ += relayed_bytes_of(input);
       actions.receives.push_back(next_incoming_++);
       ++receives_open_;
     }
@@ -114,7 +116,7 @@ const Actions::Send* Dataflow::send_needed_first() {
 bool Dataflow::next_fits() {
   if (receives_open_ >= window_.receives) return false;
   const std::uint64_t bytes = bytes_before_[next_task_ + 1] - bytes_before_[next_task_];
-  if (reserved_bytes_ + bytes <= window_.memory_bytes) return true;
+  if (reserved_bytes_ + bytes <= window_.memory_bytes && next_fits_both_shares(bytes)) return true;
 
   // A rank that has run ahead of its consumers gets memory back by waiting for them.
   const Actions::Send* const first = send_needed_first();
@@ -123,6 +125,20 @@ bool Dataflow::next_fits() {
   // Otherwise the graph itself holds the memory, and a narrower window keeps the workers busy.
   return oldest_open_ == next_task_ ||
          bytes_before_[next_task_ + 1] - bytes_before_[oldest_open_] <= window_.memory_bytes / 4;
+}
+
+bool Dataflow::next_fits_both_shares(std::uint64_t bytes) const {
+  if (relayed_share_ == 0) return true;
+  std::uint64_t relayed = reserved_for_relays_;
+  for (const BlockIndex input : part_.inputs_of(next_task_))
+    relayed += input >= next_incoming_ ? relayed_bytes_of(input) : 0;
+  return relayed <= relayed_share_ &&
+         reserved_bytes_ + bytes - relayed <= window_.memory_bytes - relayed_share_;
+}
+
+std::uint64_t Dataflow::relayed_bytes_of(BlockIndex block) const {
+  const bool is_relayed = part_.is_incoming(block) && part_.blocks[block].is_relayed != 0;
+  return is_relayed ? part_.blocks[block].bytes : 0;
 }
 
 void Dataflow::push_ready(BlockIndex task) {
@@ -144,6 +160,7 @@ void Dataflow::publish(BlockIndex block, Actions& actions) {
 void Dataflow::use(BlockIndex block, Actions& actions) {
   if (--uses_[block] != 0) return;
   reserved_bytes_ -= part_.blocks[block].bytes;
+  reserved_for_relays_ -= relayed_bytes_of(block);
   actions.releases.push_back(block);
 }
 

@@ -55,7 +55,10 @@ struct Actions {
 /// Call `start` once, then `take_ready` for each ready task and one `handle_*` for each event.
 class Dataflow {
  public:
-  Dataflow(const Part& part, const Window& window);
+  /// Blocks that are relayed to this rank may have a pool of their own, and a pool keeps all that
+  /// it has ever used. So they get only `relayed_share` of the window's memory, and the others the
+  /// rest.
+  Dataflow(const Part& part, const Window& window, std::uint64_t relayed_share = 0);
 
   void start(Actions& actions) { admit(actions); }
   BlockIndex take_ready();
@@ -89,6 +92,8 @@ class Dataflow {
   bool next_fits();
   /// Of those that are not done, whether or not its task has run. Null if there is none.
   const Actions::Send* send_needed_first();
+  [[nodiscard]] bool next_fits_both_shares(std::uint64_t bytes) const;
+  [[nodiscard]] std::uint64_t relayed_bytes_of(BlockIndex block) const;
   void push_ready(BlockIndex task);
   void satisfy(BlockIndex task, Actions& actions);
   void publish(BlockIndex block, Actions& actions);
@@ -100,6 +105,8 @@ class Dataflow {
 
   const Part& part_;
   Window window_;
+  std::uint64_t relayed_share_;
+  std::uint64_t reserved_for_relays_ = 0;
   Consumers consumers_;
   std::vector<std::uint64_t> bytes_before_;  ///< What admitting all earlier tasks reserves.
 

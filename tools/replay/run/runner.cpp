@@ -60,14 +60,27 @@ std::uint64_t bytes_to_warm(const Part& part, const Window& window, bool has_sto
       largest_other = std::max(largest_other, bytes);
     }
   }
-  return std::min(window.memory_bytes, pinned + std::min(others, 2 * largest_other + spare_bytes));
+  return pinned + std::min(others, 2 * largest_other + spare_bytes);
 }
 
-std::uint64_t relayed_bytes_to_warm(const Part& part, const Window& window) {
+std::uint64_t relayed_bytes_of(const Part& part) {
   std::uint64_t bytes = 0;
   for (BlockIndex block = part.tasks.size(); block < part.blocks.size(); ++block)
     bytes += part.blocks[block].is_relayed != 0 ? part.blocks[block].bytes : 0;
-  return std::min(window.memory_bytes, bytes);
+  return bytes;
+}
+
+/// The store's pool and the runner's divide the memory by how much of it each could use.
+std::uint64_t relayed_share_of(const Part& part, const Window& window) {
+  std::uint64_t all = 0;
+  for (const Part::Block& block : part.blocks) all += block.bytes;
+  const std::uint64_t relayed = relayed_bytes_of(part);
+  if (relayed == 0 || all <= window.memory_bytes) return relayed;
+  const auto usable = [&](std::uint64_t bytes) {
+    return static_cast<double>(std::min(bytes, window.memory_bytes));
+  };
+  return static_cast<std::uint64_t>(usable(all) * usable(relayed) /
+                                    (usable(relayed) + usable(all - relayed) + 1));
 }
 
 Error no_memory() {
@@ -83,10 +96,12 @@ Runner::Runner(const Part& part, const Window& window, Messenger& messenger, Sch
       scheduler_(scheduler),
       failure_(failure),
       resumption_(std::move(resumption)),
-      dataflow_(part, window),
+      relayed_share_(messenger.store_channel() != nullptr ? relayed_share_of(part, window) : 0),
+      dataflow_(part, window, relayed_share_),
       tally_{.digest = resumption_.digest},
       pool_(resumption_.warms_memory
-                ? bytes_to_warm(part, window, messenger.store_channel() != nullptr)
+                ? std::min(window.memory_bytes - relayed_share_,
+                           bytes_to_warm(part, window, messenger.store_channel() != nullptr))
                 : 0),
       memory_(part.blocks.size()),
       checked_(part.blocks.size()) {
@@ -97,10 +112,9 @@ Runner::Runner(const Part& part, const Window& window, Messenger& messenger, Sch
     return;
   // The window limits what is pinned. No block is asked for twice, but one that this rank has done
   // with may still be on its way to others, and the owner would have to send it again.
-  const StoreOptions options{
-      .cache_bytes = UINT64_MAX,
-      .unpinned_bytes = window.memory_bytes / 2,
-      .warm_bytes = resumption_.warms_memory ? relayed_bytes_to_warm(part, window) : 0};
+  const StoreOptions options{.cache_bytes = UINT64_MAX,
+                             .unpinned_bytes = window.memory_bytes / 2,
+                             .warm_bytes = resumption_.warms_memory ? relayed_share_ : 0};
   relays_.emplace(messenger, Store(*channel, options));
   pins_.resize(part.blocks.size());
 }

@@ -110,6 +110,7 @@ class Runner final : private TaskSource {
   Scheduler& scheduler_;
   Failure& failure_;
   Resumption resumption_;
+  std::uint64_t relayed_share_;
   std::optional<RelayedBlocks> relays_;
   JobClock clock_;
   std::uint32_t first_ready_tasks_ = 0;

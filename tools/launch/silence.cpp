@@ -1,0 +1,44 @@
+#include "launch/silence.hpp"
+
+#include <algorithm>
+
+namespace landfall::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// An answer that takes this long has probably waited for the end of an outage.
+constexpr auto slow_answer = 2500ms;
+/// For ssh to pass on what it holds.
+constexpr auto time_to_make_room = 3s;
+
+}  // namespace
+
+void Silence::end(bool is_blocked) {
+  length_ = answered_at_ = mended_at_ = room_until_ = {};
+  is_blocked_ = is_blocked;
+}
+
+void Silence::grow(Clock::duration time) { length_ += time; }
+
+void Silence::note_answer() {
+  if (length_ - answered_at_ >= probe_period() + slow_answer) mended_at_ = length_;
+  answered_at_ = length_;
+}
+
+bool Silence::begin_to_make_room() {
+  if (room_until_ != 0s || length_ < 2 * probe_period()) return false;
+  room_until_ = length_ + time_to_make_room;
+  return true;
+}
+
+bool Silence::is_fatal() const {
+  // If no pulse was to be expected, an outage may have begun as late as the first probe.
+  const Clock::duration longest = longest_ + (is_blocked_ ? probe_period() : 0s);
+  // TCP doubles its pauses, so it has tried twice more by four times the end of an outage. A
+  // connection that is silent for longer is dead, however well its host answers.
+  return length_ - answered_at_ >= longest ||
+         length_ >= std::clamp<Clock::duration>(4 * mended_at_, longest, 5 * longest_outage_);
+}
+
+}  // namespace landfall::launch
