@@ -31,8 +31,8 @@ class DrainHold {
 /// A tag space to send and receive in. Copies are cheap and name the same channel.
 ///
 /// Any thread may post, callbacks included, and no post blocks. Each operation completes exactly
-/// once, through the ready queue, even if its arguments are bad or the node is closed. A callback
-/// may be empty.
+/// once, through the ready queue, even if its arguments are bad or the node is closed. Only a
+/// success that runs `at_once` skips the queue. A callback may be empty.
 class LANDFALL_API Channel {
  public:
   [[nodiscard]] Rank rank() const;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <coroutine>
 #include <exception>
 #include <memory>
@@ -25,9 +24,9 @@ class [[nodiscard]] Pending {
   /// If `post` returns an error, as `send_copy` may, that is the result. If the callback is
   /// destroyed without running, the result is `cancelled`.
   template <std::invocable<Callback> Post>
-  explicit Pending(Post post, detail::Origin origin = {}) : origin_(origin) {
+  explicit Pending(Post post) {
     using Returned = std::invoke_result_t<Post, Callback>;
-    Callback callback = Resumer(state_);
+    Callback callback = resumer_of(state_);
     if constexpr (std::same_as<Returned, OperationId>) {
       id_ = post(std::move(callback));
     } else if constexpr (std::same_as<Returned, ErrorCode>) {
@@ -42,16 +41,10 @@ class [[nodiscard]] Pending {
     Pending dropped(std::move(other));
     std::swap(state_, dropped.state_);
     std::swap(id_, dropped.id_);
-    std::swap(origin_, dropped.origin_);
     return *this;
   }
   ~Pending() {
-    if (!state_ || state_->is_taken) return;
-    if (state_->other_side_came && state_->leave_unheard) {
-      std::exchange(state_->leave_unheard, {})();
-    } else if (id_ != OperationId::none && !(state_->other_side_came && state_->result.ok())) {
-      state_->release_drains = disown(origin_, id_);
-    }
+    if (state_) state_->drop();
   }
 
   /// For `Channel::cancel`.
@@ -60,43 +53,7 @@ class [[nodiscard]] Pending {
   auto operator co_await() const { return Awaiter{state_.get()}; }
 
  private:
-  struct State {
-    ~State() {
-      if (leave_unheard) leave_unheard();
-      if (release_drains) release_drains(leave_unheard ? Error{} : std::move(result.error));
-    }
-
-    void finish() {
-      if (other_side_came.exchange(true)) waiter.resume();
-    }
-
-    Completion result{.error = {ErrorCode::cancelled}, .delivery = Delivery::not_delivered};
-    Function<void()> leave_unheard;  ///< Set while `result` is a failure that nobody has taken.
-    Function<void(Error)> release_drains;  ///< Set once the `Pending` is dropped.
-    bool is_taken = false;
-    std::coroutine_handle<> waiter;
-    /// Of the callback and the suspending coroutine, whichever comes second goes on.
-    std::atomic<bool> other_side_came = false;
-  };
-
-  /// The callback. It ends the wait even if it is never called.
-  class Resumer {
-   public:
-    explicit Resumer(std::shared_ptr<State> state) : state_(std::move(state)) {}
-    Resumer(Resumer&&) noexcept = default;
-    ~Resumer() {
-      if (state_) state_->finish();
-    }
-
-    void operator()(Completion done) {
-      if (!done.ok()) state_->leave_unheard = keep_unheard(done.error);
-      state_->result = std::move(done);
-      std::exchange(state_, nullptr)->finish();
-    }
-
-   private:
-    std::shared_ptr<State> state_;
-  };
+  using State = detail::Awaited;
 
   static std::shared_ptr<State> refused_with(ErrorCode code) {
     auto state = std::make_shared<State>();
@@ -113,7 +70,6 @@ class [[nodiscard]] Pending {
     }
     Completion await_resume() const {
       state->leave_unheard = {};
-      state->is_taken = true;
       return std::move(state->result);
     }
 
@@ -122,25 +78,20 @@ class [[nodiscard]] Pending {
 
   std::shared_ptr<State> state_ = std::make_shared<State>();
   OperationId id_ = OperationId::none;
-  detail::Origin origin_;
 };
 
 inline Pending async_send(const Channel& channel, Rank destination, Tag tag, ConstBuffer block,
                           PostOptions options = {}) {
-  return Pending(
-      [&](Callback done) {
-        return channel.send(destination, tag, block, std::move(done), options);
-      },
-      origin_of(channel));
+  return Pending([&](Callback done) {
+    return channel.send(destination, tag, block, std::move(done), options);
+  });
 }
 
 inline Pending async_receive(const Channel& channel, Sources sources, Tag tag, MutableBuffer buffer,
                              PostOptions options = {}) {
-  return Pending(
-      [&](Callback done) {
-        return channel.receive(std::move(sources), tag, buffer, std::move(done), options);
-      },
-      origin_of(channel));
+  return Pending([&](Callback done) {
+    return channel.receive(std::move(sources), tag, buffer, std::move(done), options);
+  });
 }
 
 inline Pending async_barrier(Collectives& group) {

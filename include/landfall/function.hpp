@@ -80,6 +80,13 @@ class Function<void(Args...)> {
   explicit operator bool() const { return methods_ != nullptr; }
   void operator()(Args... args) { methods_->call(storage_.data(), std::forward<Args>(args)...); }
 
+  /// The callable, if it is an `F` that needed no allocation. Otherwise null.
+  template <typename F>
+  [[nodiscard]] const F* target() const {
+    if (methods_ != &methods_of<F>) return nullptr;
+    return std::launder(reinterpret_cast<const F*>(storage_.data()));
+  }
+
  private:
   static constexpr std::size_t inline_bytes = 48;
 

@@ -3,10 +3,10 @@
 // The C interface. Each function means what its C++ namesake means.
 //
 // A function that returns `landfall_code` has done nothing, and will run no callback, unless it
-// returns `landfall_ok`; `landfall_last_error` then has the cause. Pointers that a callback is
-// given last until it returns. Option structs begin with their own size, so that source written
-// for an older header keeps working, and a zero field means "the default". A null pointer to one
-// means all defaults.
+// returns `landfall_ok` or its own comment says otherwise; `landfall_last_error` has the cause.
+// Pointers that a callback is given last until it returns. Option structs begin with their own
+// size, so that source written for an older header keeps working, and a zero field means "the
+// default". A null pointer to one means all defaults.
 
 // NOLINTBEGIN(modernize-*, readability-identifier-naming, performance-enum-size): this is C
 

@@ -58,7 +58,8 @@ class LANDFALL_API Node : public Channel {
   ///
   /// Every send and receive on the old view's channels completes first, and their failures count
   /// as heard. Calls that are pending together get the same view. Fails with `replaced` if this
-  /// process is retired, and with `no_keeper` if the keeper has not answered for `peer_timeout`.
+  /// process is retired, and with `no_keeper` if the keeper has not answered for `peer_timeout`
+  /// and one last call.
   void next_view(Function<void(NextView)> callback) const;
   /// Ends every process of the job at once, with the exit status `code`, from 1 to 255. Nothing is
   /// restarted, no destructor runs, and `cause` is printed once. It takes a second at most.

@@ -48,7 +48,7 @@ struct LANDFALL_API Options {
   /// An operation left unmatched for this long is explained in the log.
   std::chrono::milliseconds warn_after{60'000};
 
-  /// All that peers can make this node hold: early messages, announcements and open offers.
+  /// For the early messages, announcements and open offers of all peers together.
   std::uint64_t early_budget_bytes = 64 << 20;
   /// All that `send_copy` may hold.
   std::uint64_t copy_budget_bytes = 64 << 20;

@@ -1,6 +1,11 @@
 #pragma once
 
-#include "landfall/channel.hpp"
+#include <atomic>
+#include <coroutine>
+#include <memory>
+
+#include "landfall/api.h"
+#include "landfall/completion.hpp"
 
 /// What `Pending` needs so that a failure which nobody awaits is reported as if it had no callback.
 namespace landfall {
@@ -10,18 +15,42 @@ namespace landfall {
 LANDFALL_API Function<void()> keep_unheard(const Error& failure);
 
 namespace detail {
-/// Where an operation was posted. It keeps nothing alive, and is empty if that is not known.
-struct Origin {
-  const Core* node = nullptr;
-  ChannelId channel = 0;
+
+/// What a `Pending` shares with its operation.
+struct Awaited {
+  void finish() {
+    if (other_side_came.exchange(true)) waiter.resume();
+  }
+
+  // Of `keep` and `drop`, whichever comes second leaves the failure to a drain.
+
+  /// The operation has failed. The argument is like a result of `keep_unheard`.
+  void keep(Function<void()> leave) {
+    if (!leave) return;
+    leave_unheard = std::move(leave);
+    if (fate.exchange(Fate::kept) == Fate::dropped) std::exchange(leave_unheard, {})();
+  }
+  void drop() {
+    if (fate.exchange(Fate::dropped) == Fate::kept && leave_unheard)
+      std::exchange(leave_unheard, {})();
+  }
+  /// It is meaningful only before `keep`.
+  [[nodiscard]] bool is_dropped() const { return fate == Fate::dropped; }
+
+  enum class Fate : std::uint8_t { open, kept, dropped };
+
+  Completion result{.error = {ErrorCode::cancelled}, .delivery = Delivery::not_delivered};
+  Function<void()> leave_unheard;  ///< Set while there is a failure that nobody has taken.
+  std::coroutine_handle<> waiter;
+  std::atomic<Fate> fate = Fate::open;
+  /// Of the callback and the suspending coroutine, whichever comes second goes on.
+  std::atomic<bool> other_side_came = false;
 };
+
 }  // namespace detail
 
-LANDFALL_API detail::Origin origin_of(const Channel& channel);
-
-/// If the operation fails from now on, it counts as having no callback. That still runs. It may
-/// have failed already, so drains wait until the result, if there is one, is called with what it
-/// got.
-LANDFALL_API Function<void(Error)> disown(detail::Origin origin, OperationId operation) noexcept;
+/// A callback that Landfall recognises, so that it can tell whether anyone still waits for a
+/// failure before a worker has run. It ends the wait even if it is never called.
+LANDFALL_API Callback resumer_of(std::shared_ptr<detail::Awaited> state);
 
 }  // namespace landfall

@@ -50,7 +50,7 @@ class Participant : public Operation {
             step = then(std::move(next))](const Error& error) mutable {
       Completion done{.peer = peer, .ready_at = Clock::now()};
       if (error) done.error = store::restated_for(name, error);
-      service->deliver([step = std::move(step), done]() mutable { step(done); }, !done.ok());
+      service->deliver([step = std::move(step), done]() mutable { step(done); }, done.error);
     };
   }
 

@@ -3,13 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "bootstrap/notes.hpp"
-#include "landfall/unawaited.hpp"
 #include "landfall/view.hpp"
 #include "node/core.hpp"
 #include "node/exit_turn.hpp"
 #include "node/hold.hpp"
 #include "node/inner_posts.hpp"
 #include "node/unawaited.hpp"
+#include "protocol/base/resumer.hpp"
 #include "wire/checksum.hpp"
 
 namespace landfall {
@@ -146,19 +146,41 @@ void hurry(const Channel& channel, OperationId receive, std::int32_t priority) {
 Callback begin_work(const Channel& channel, Callback callback, bool holds_drains,
                     const std::atomic<bool>* alarm) {
   const std::shared_ptr<Core>& core = Inside::core_of(channel);
+  const auto awaited = protocol::Resumer::state_of(callback);
   const protocol::Hold terms{.borrows_buffer = true,
                              .holds_drains = holds_drains,
                              .channel = channel.id(),
-                             .alarm = callback ? nullptr : alarm};
+                             .alarm = callback && !awaited ? nullptr : alarm,
+                             .awaited = awaited};
   // The hold keeps the core.
-  return [hold = Hold(core, terms), &loop = core->loop, id = channel.id(),
+  return [hold = Hold(core, terms), &loop = core->loop, id = channel.id(), awaited,
           callback = std::move(callback)](Completion done) mutable {
     if (!callback) return hold.end(std::move(done.error));
+    if (awaited && !done.ok()) {
+      const protocol::AllocationScope scope(true);
+      // `close` may have reported a dropped one already, which only the hold knows.
+      awaited->is_dropped()
+          ? hold.end(done.error)
+          : awaited->keep(keep_as_a_send(loop.unheard_failures(), id, done.error));
+    }
     hold.end({});  // First, as for a plain post: the callback itself may wait for a drain.
     if (done.ok()) return callback(std::move(done));
     if (calls_for_next_view(done.error.code)) bootstrap::leave_note(bootstrap::Note::lost_a_peer);
     // A collective's failure can come with the success of its last step.
-    tell_of_failure(loop.unheard_failures(), id, [&] { callback(std::move(done)); });
+    tell_of_failure(awaited ? nullptr : loop.unheard_failures(), id,
+                    [&] { callback(std::move(done)); });
+  };
+}
+
+Function<void()> telling_of(const Channel& channel, const Error& failure, Function<void()> job) {
+  protocol::Untold untold;
+  if (protocol::is_more_than_an_ended_wait(failure.code, channel.id())) {
+    untold = {Inside::core_of(channel)->loop.unheard_failures(),
+              protocol::make_cause(failure.code, failure.message)};
+  }
+  return [untold = std::move(untold), job = std::move(job)]() mutable {
+    untold = {};
+    with_one_exit([&] { job(); });
   };
 }
 
@@ -214,10 +236,6 @@ std::shared_ptr<void>& collectives_state_of(const Channel& channel) {
 }
 
 }  // namespace detail
-
-detail::Origin origin_of(const Channel& channel) {
-  return {Inside::core_of(channel).get(), channel.id()};
-}
 
 Rank Channel::rank() const { return core_->rank; }
 Rank Channel::size() const { return core_->size; }

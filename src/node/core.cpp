@@ -18,6 +18,7 @@
 #include "node/keeper_relays.hpp"
 #include "os/affinity.hpp"
 #include "os/elapsed_clock.hpp"
+#include "protocol/base/resumer.hpp"
 #include "protocol/health/socket_shares.hpp"
 #include "scheduling/open_node.hpp"
 
@@ -202,6 +203,7 @@ Core::Core(const Options& options, bootstrap::Membership membership, ReadyQueue&
             std::move(membership.entries)),
       loop(setup_for(options, std::move(membership), views), *this->queue) {
   memory::catch_faults();
+  loop.post([this](protocol::Engine& engine) { engine.ledger().set_gap_observer(refusals_); });
 }
 
 Core::~Core() {
@@ -265,7 +267,10 @@ void Core::refuse(Callback callback, Completion result, ErrorCode code, std::str
                        protocol::Engine& engine) { engine.ledger().note_refusal(cause, is_send); });
   }
   const auto alive = shared_from_this();
-  protocol::Untold untold(loop.unheard_failures(), protocol::make_cause(code, message));
+  const protocol::CauseRef cause = protocol::make_cause(code, message);
+  if (const auto awaited = protocol::Resumer::state_of(callback))
+    awaited->keep(keep_failure(loop.unheard_failures(), {.tally = {is_send ? 1U : 0U, cause}}));
+  protocol::Untold untold(loop.unheard_failures(), cause);
   result.error = {code, std::move(message)};
   result.delivery = Delivery::not_delivered;
   result.ready_at = Clock::now();
@@ -301,10 +306,8 @@ bool Core::validate(Draft& operation, bool has_matched) {
            operation->failure->code, operation->failure->text);
     return false;
   }
-  loop.post(*operation.release(), [](Operation& refused) {
-    refused.engine->ledger().open(refused);
-    refused.engine->ledger().complete(refused);
-  });
+  loop.post(*operation.release(),
+            [](Operation& refused) { refused.engine->ledger().refuse(refused); });
   return false;
 }
 

@@ -8,10 +8,7 @@ namespace landfall::detail {
 /// allocates nothing.
 struct Hold::Entry final : net::Command {
   struct Beginning final : net::Command {
-    void apply(protocol::Engine& engine) override {
-      hold.is_reported = hold.disowned != 0 && engine.messaging().disown(hold.disowned);
-      if (!hold.is_reported) engine.ledger().open(hold);
-    }
+    void apply(protocol::Engine& engine) override { engine.ledger().open(hold); }
 
     protocol::Hold hold;
   };

@@ -58,6 +58,8 @@ void hurry(const Channel& channel, OperationId receive, std::int32_t priority);
 /// reported as a send's is, and `close` reports it early if `alarm` is set.
 Callback begin_work(const Channel& channel, Callback callback, bool holds_drains = true,
                     const std::atomic<bool>* alarm = nullptr);
+/// Wraps a job that reports `failure`. Until it starts, an exit treats that as a receive's.
+Function<void()> telling_of(const Channel& channel, const Error& failure, Function<void()> job);
 /// Hands a job to the node's workers, even if the program's queue object has been destroyed.
 void push(const Channel& channel, Job& job);
 void push(const Channel& channel, Batch jobs);

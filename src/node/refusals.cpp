@@ -10,6 +10,8 @@ using protocol::Operation;
 
 /// Of gaps, and of placeholders. They take memory, and must be able to fail in time.
 constexpr std::size_t most_places = max_pending_operations;
+/// In one gap. Each cancel on its tag looks at them all.
+constexpr std::size_t most_runs = 4096;
 
 Sources within_job(const Sources& peers, Rank job_size) {
   const auto ranks = peers.ranks();
@@ -33,7 +35,57 @@ std::optional<std::size_t> likeness_of(const Operation& post) {
   return hash;
 }
 
+std::vector<Rank> peers_of(const Operation& post) {
+  return {post.sources.ranks().begin(), post.sources.ranks().end()};
+}
+
 }  // namespace
+
+Refusals::Line Refusals::line_of(const Operation& post) {
+  return {post.channel, post.tag, post.kind, post.kind == Kind::send ? post.peer() : 0};
+}
+
+void Refusals::note_refused(const Operation& post) {
+  const std::lock_guard lock(mutex_);
+  const auto gap = gaps_.find(line_of(post));
+  if (gap == gaps_.end()) return;
+  const auto found = gap->second.runs.find(peers_of(post));
+  if (found == gap->second.runs.end()) return;
+  Run& run = found->second;
+  run.first_order = std::min(run.first_order, post.order);
+  if (run.last_id == post.id) run.last_order = post.order;
+}
+
+void Refusals::note_cancel(const Operation& first) {
+  if (!has_gaps_ || first.cancels_through == 0) return;
+  const std::lock_guard lock(mutex_);
+  const auto gap = gaps_.find(line_of(first));
+  if (gap == gaps_.end()) return;
+  const auto is_shared = [&](Rank rank) { return first.sources.contains(rank); };
+  std::erase_if(gap->second.runs, [&](const auto& entry) {
+    const auto& [peers, run] = entry;
+    return first.order < run.first_order && run.last_order <= first.cancels_through &&
+           (peers.empty() || std::ranges::any_of(peers, is_shared));
+  });
+}
+
+void Refusals::note_session(Rank peer, bool is_live, bool is_loss, std::uint64_t order) {
+  const std::lock_guard lock(mutex_);
+  Absence& absence = absences_[peer];
+  if (is_loss) absence.lost_after = order;
+  absence.back_after = is_live ? order : not_yet;
+}
+
+bool Refusals::has_ended(const Peers& peers, const Run& run) const {
+  if (peers.size() == 1) {
+    const auto absence = absences_.find(peers.front());
+    return absence != absences_.end() && run.last_order <= absence->second.back_after;
+  }
+  return std::ranges::any_of(absences_, [&](const auto& entry) {
+    return run.last_order <= entry.second.lost_after &&
+           (peers.empty() || std::ranges::binary_search(peers, entry.first));
+  });
+}
 
 void Refusals::keep_order(Operation& post, Rank job_size) {
   // A collective that fails revokes its channel.
@@ -64,9 +116,15 @@ void Refusals::keep_order(Operation& post, Rank job_size) {
 }
 
 bool Refusals::mind_gaps(Operation& post) {
-  const Line line{post.channel, post.tag, post.kind, post.kind == Kind::send ? post.peer() : 0};
+  const Line line = line_of(post);
   const std::lock_guard lock(mutex_);
   const auto found = gaps_.find(line);
+  const auto add_to = [&post](Gap& gap) {
+    Run& run = gap.runs[peers_of(post)];
+    run.last_id = post.id;
+    run.last_order = not_yet;
+    return gap.runs.size() <= most_runs;
+  };
   if (found != gaps_.end() && !*found->second.is_heard) {
     // The program may yet stop once it hears, and then the posts before the gap can still succeed.
     if (!post.failure) {
@@ -74,13 +132,18 @@ bool Refusals::mind_gaps(Operation& post) {
           ErrorCode::no_room, "an earlier post on its tag has met the limit of pending operations");
     }
     found->second.repeat.reset();
-    return true;
+    return add_to(found->second);
   }
-  if (found != gaps_.end() && (!found->second.repeat || found->second.repeat != likeness_of(post)))
-    return false;
+  if (found != gaps_.end()) {
+    Gap& gap = found->second;
+    std::erase_if(gap.runs, [this](const auto& run) { return has_ended(run.first, run.second); });
+    if (!gap.runs.empty() && (!gap.repeat || gap.repeat != likeness_of(post))) return false;
+  }
   if (post.failure && post.failure->code == ErrorCode::no_room) {
     if (gaps_.size() >= most_places) return false;
-    Gap gap{.repeat = {}, .is_heard = std::make_shared<std::atomic<bool>>(!post.callback)};
+    Gap gap{
+        .repeat = {}, .is_heard = std::make_shared<std::atomic<bool>>(!post.callback), .runs = {}};
+    add_to(gap);
     if (post.callback) {
       gap.repeat = likeness_of(post);
       post.callback = [is_heard = gap.is_heard,

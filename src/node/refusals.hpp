@@ -18,8 +18,9 @@ namespace landfall::detail {
 ///
 /// After one that only lacked room, the next post on its tag may be meant to take its place or to
 /// follow it. That is clear only if it is the very same post again, so any other revokes the
-/// channel.
-class Refusals {
+/// channel. Such a gap ends as a pending post in its place would: with an earlier post that is
+/// cancelled, or with its peer's session.
+class Refusals final : public protocol::GapObserver {
  public:
   explicit Refusals(net::ControlLoop& loop) : loop_(loop) {}
 
@@ -30,6 +31,10 @@ class Refusals {
       keep_order(post, job_size);
   }
 
+  void note_refused(const protocol::Operation& post) override;
+  void note_cancel(const protocol::Operation& first) override;
+  void note_session(Rank peer, bool is_live, bool is_loss, std::uint64_t order) override;
+
  private:
   using Kind = protocol::Operation::Kind;
   /// Posts that must keep their order. All receives have the rank 0, since their sources may
@@ -37,12 +42,29 @@ class Refusals {
   using Line = std::tuple<ChannelId, Tag, Kind, Rank>;
   /// A hash of a post's peers, its header and every piece of its buffer.
   using Likeness = std::size_t;
+  static constexpr std::uint64_t not_yet = UINT64_MAX;
+  /// The refused posts of one gap that name the same peers.
+  struct Run {
+    std::uint64_t last_id = 0;
+    std::uint64_t first_order = not_yet;
+    std::uint64_t last_order = not_yet;
+  };
+  /// Empty for any source.
+  using Peers = std::vector<Rank>;
+  /// Of one peer, in the `order` of posts.
+  struct Absence {
+    std::uint64_t lost_after = 0;
+    std::uint64_t back_after = 0;
+  };
   /// What a post that lacked room leaves on its line.
   struct Gap {
     std::optional<Likeness> repeat;               ///< Empty if no post may fill it.
     std::shared_ptr<std::atomic<bool>> is_heard;  ///< Its callback has started, or it has none.
+    std::map<Peers, Run> runs;
   };
 
+  static Line line_of(const protocol::Operation& post);
+  [[nodiscard]] bool has_ended(const Peers& peers, const Run& run) const;
   void keep_order(protocol::Operation& post, Rank job_size);
   /// False if the channel must be revoked.
   bool mind_gaps(protocol::Operation& post);
@@ -52,6 +74,7 @@ class Refusals {
   std::atomic<bool> has_gaps_ = false;
   std::mutex mutex_;
   std::map<Line, Gap> gaps_;
+  std::map<Rank, Absence> absences_;
   std::shared_ptr<void> placeholders_ = std::make_shared<char>();  ///< Each holds a reference.
 };
 

@@ -1,12 +1,11 @@
-// A `Pending` knows neither its node nor its channel, so the callback's thread carries them.
+// A callback knows neither its node nor its channel, so its thread carries them.
 
 #include "node/unawaited.hpp"
 
 #include "landfall/unawaited.hpp"
-#include "node/core.hpp"
-#include "node/exit_check.hpp"
 #include "node/exit_turn.hpp"
-#include "node/hold.hpp"
+#include "protocol/base/allocation.hpp"
+#include "protocol/base/resumer.hpp"
 #include "protocol/base/view_channels.hpp"
 
 namespace landfall::detail {
@@ -36,6 +35,14 @@ void tell_of_failure(std::shared_ptr<protocol::UnheardFailures> unheard, Channel
   forget_origin();
 }
 
+Function<void()> keep_as_a_send(std::shared_ptr<protocol::UnheardFailures> unheard,
+                                ChannelId channel, const Error& failure) {
+  const protocol::AllocationScope scope(true);
+  return protocol::keep_failure(std::move(unheard),
+                                {.tally = {1, protocol::make_cause(failure.code, failure.message)},
+                                 .view = protocol::view_of(channel)});
+}
+
 void forget_origin() { exchange_origin(nullptr); }
 
 }  // namespace landfall::detail
@@ -47,29 +54,11 @@ using namespace detail;
 Function<void()> keep_unheard(const Error& failure) {
   const Teller* const origin = exchange_origin(nullptr);
   if (origin == nullptr || !origin->unheard || failure.code == ErrorCode::cancelled) return {};
-  const protocol::AllocationScope scope(true);
-  protocol::CauseRef cause = protocol::make_cause(failure.code, failure.message);
-  return [untold = protocol::Untold(origin->unheard, cause), cause,
-          view = protocol::view_of(origin->channel)] {
-    untold.among()->add(protocol::UnheardFailures::next_drain, view, [&] { return cause; });
-  };
+  return keep_as_a_send(origin->unheard, origin->channel, failure);
 }
 
-Function<void(Error)> disown(Origin origin, OperationId operation) noexcept try {
-  const auto id = static_cast<std::uint64_t>(operation);
-  for (const std::shared_ptr<Core>& core : living_cores()) {
-    if (core.get() == origin.node) {
-      return [hold = Hold(core, {.channel = origin.channel, .disowned = id})](Error error) mutable {
-        hold.end(error.code == ErrorCode::cancelled ? Error{} : std::move(error));
-      };
-    }
-    if (origin.node == nullptr)
-      core->loop.post_for_next_turn(
-          [id](protocol::Engine& engine) { engine.messaging().disown(id); });
-  }
-  return {};
-} catch (const std::bad_alloc&) {
-  return {};  // `keep_unheard` still applies.
+Callback resumer_of(std::shared_ptr<Awaited> state) {
+  return protocol::Resumer(std::move(state), &keep_unheard);
 }
 
 }  // namespace landfall

@@ -8,7 +8,6 @@
 #include "memory/guarded.hpp"
 #include "memory/pages.hpp"
 #include "net/progress_thread.hpp"
-#include "node/exit_turn.hpp"
 #include "node/inner_posts.hpp"
 #include "wire/checksum.hpp"
 
@@ -130,10 +129,8 @@ void Service::ask_and_post(BlockName block, std::int32_t priority,
   net::abort_on_exception([&] { machine_.gets().send_first_ask(block.owner, ask); });
 }
 
-void Service::deliver(Function<void()> callback, bool reports_failure) {
-  if (reports_failure) {
-    callback = [inner = std::move(callback)]() mutable { detail::with_one_exit([&] { inner(); }); };
-  }
+void Service::deliver(Function<void()> callback, const Error& failure) {
+  if (failure) callback = detail::telling_of(channel_, failure, std::move(callback));
   if (callbacks_.empty()) defer([this] { detail::push(channel_, std::move(callbacks_)); });
   callbacks_.push(Job::from(std::move(callback)));
 }

@@ -37,7 +37,8 @@ class Service final : public std::enable_shared_from_this<Service>,
   [[nodiscard]] const Channel& channel() const { return channel_; }
 
   /// For a step. Hands `callback` to the ready queue, together with the step's others.
-  void deliver(Function<void()> callback, bool reports_failure);
+  /// `failure` is what it reports, if anything.
+  void deliver(Function<void()> callback, const Error& failure);
 
   std::atomic<bool> has_store = false;
 

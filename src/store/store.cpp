@@ -19,11 +19,11 @@ void start_get(Service& service, Machine& machine, GetId id, std::span<const Blo
                                                          std::vector<Pinned> pins) mutable {
     if (!callback) return;
     result.ready_at = Clock::now();
-    const bool has_failed = !result.ok();
+    const Error failure = result.error;
     service.deliver(
         [callback = std::move(callback), result = std::move(result),
          pins = std::move(pins)]() mutable { callback(std::move(result), std::move(pins)); },
-        has_failed);
+        failure);
   };
   const Rank size = service.channel().size();
   for (const BlockName& block : blocks) {
@@ -80,7 +80,7 @@ void Store::publish(BlockKey key, ConstBuffer block, Callback released) const {
           if (result.ok()) result.error = machine.end();
           if (!result.ok()) result.delivery = Delivery::not_delivered;
           service.deliver([result, released = std::move(released)]() mutable { released(result); },
-                          !result.ok());
+                          result.error);
         },
         nullptr);
     if (is_accepted)
@@ -131,7 +131,7 @@ void Store::inspect(Function<void(StoreSnapshot)> callback) const {
   service_->post([&service = *service_, callback = std::move(callback)](Machine& machine) mutable {
     service.deliver([snapshot = machine.snapshot(),
                      callback = std::move(callback)]() mutable { callback(snapshot); },
-                    /*reports_failure=*/false);
+                    {});
   });
 }
 

@@ -141,6 +141,64 @@ TEST(UnheardFailure, IsNoneThatWasAwaitedOrCancelled) {
   EXPECT_FALSE(nodes[0].close());
 }
 
+TEST(UnheardFailure, IsThatOfADroppedPendingThatIsCancelledWithAnEarlierOne) {
+  Nodes nodes(1);
+  for (const bool is_send : {true, false}) {
+    const auto post = [&] {
+      return is_send ? async_send(nodes[0], 0, tag, {}) : async_receive(nodes[0], 0, tag, {});
+    };
+    const OperationId first = post().id();
+    std::ignore = post();
+    nodes[0].cancel(first);
+    EXPECT_THAT(drain(nodes[0]), FailedWith(ErrorCode::cancelled));
+
+    // The second cancel comes after its operation has ended, with the `Pending` held or dropped.
+    for (const bool is_held : {true, false}) {
+      const OperationId earlier = post().id();
+      std::optional later(post());
+      const OperationId id = later->id();
+      if (!is_held) later.reset();
+      nodes[0].cancel(earlier);
+      if (is_held) std::ignore = drain(nodes[0]);
+      nodes[0].cancel(id);
+      later.reset();
+      EXPECT_THAT(drain(nodes[0]), Succeeded());
+    }
+  }
+  EXPECT_FALSE(nodes[0].close());
+}
+
+TEST(UnheardFailure, OfADroppedCopyOrDrainIsReportedWithoutAWorker) {
+  Nodes nodes(1);
+  const Inbox<bool> may_go_on;
+  nodes.pool(0).submit([may_go_on] { may_go_on.next(); });
+  const auto drop_a_copy = [&] {
+    std::ignore =
+        Pending([&](Callback done) { return nodes[0].send_copy(99, tag, {}, std::move(done)); });
+  };
+  drop_a_copy();
+  const Transfer received = receive(nodes[0], 0, tag, 0);
+  std::ignore = Pending([&](Callback done) { nodes[0].drain(std::move(done)); });
+  const Completions drained;
+  nodes[0].drain(drained);
+  nodes[0].cancel(received.id());
+  may_go_on(true);
+  EXPECT_THAT(drained.next(), FailedWith(ErrorCode::invalid_argument));
+  nodes.pool(0).submit([may_go_on] { may_go_on.next(); });
+  drop_a_copy();
+  EXPECT_EQ(nodes[0].close().code, ErrorCode::invalid_argument);
+  may_go_on(true);
+}
+
+TEST(UnheardFailure, OfADroppedCollectiveIsReturnedByClose) {
+  Nodes nodes(2);
+  const Inbox<bool> may_go_on;
+  nodes.pool(0).submit([may_go_on] { may_go_on.next(); });
+  std::ignore = async_barrier(nodes[0].collectives());
+  EXPECT_TRUE(nodes[0].close());
+  may_go_on(true);
+}
+
 // NOLINTNEXTLINE(concurrency-mt-unsafe): it is what is tested
 [[noreturn]] void call_exit(int status) { std::exit(status); }
 
@@ -256,6 +314,19 @@ TEST_F(UnheardFailureDeathTest, IsThatOfAQueuedReceiveUnlessItOnlyStoppedWaiting
     expect_end(source == 0 ? 0 : failed, "", [source](Node& node) {
       occupy_the_worker(node);
       node.receive(source, tag, {}, [](const Completion&) {});
+      node.close();
+      call_exit(0);
+    });
+  }
+}
+
+TEST_F(UnheardFailureDeathTest, IsThatOfAQueuedGetOrPublishUnlessItOnlyStoppedWaiting) {
+  for (const int mistake : {0, 1, 2}) {
+    expect_end(mistake == 0 ? 0 : failed, "", [mistake](Node& node) {
+      occupy_the_worker(node);
+      const Store store(node.channel(1));
+      store.get(mistake == 1 ? 99 : 0, 1, [](const Completion&, const Pinned&) {});
+      store.publish(2, {mistake == 2 ? nullptr : "x", 1}, [](const Completion&) {});
       node.close();
       call_exit(0);
     });

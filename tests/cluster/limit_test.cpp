@@ -116,6 +116,35 @@ TEST_F(AtTheLimit, PostsThatFollowAnUnheardRefusalAreRefusedAndEarlierOnesGoOn) 
   EXPECT_THAT(done.next(), UndeliveredWith(ErrorCode::revoked));
 }
 
+TEST_F(AtTheLimit, RefusedPostsEndWithAnEarlierOneThatIsCancelled) {
+  for (const bool is_send : {true, false}) {
+    const auto post = [&] {
+      return is_send ? send(sender_, 1, tag, pattern(1)) : receive(receiver_, 0, tag, 1);
+    };
+    const Transfer earlier = post();
+    {
+      const FullProcess full;
+      EXPECT_THAT(post().wait(), FailedWith(ErrorCode::no_room));
+    }
+    (is_send ? sender_ : receiver_).cancel(earlier.id());
+    EXPECT_THAT(earlier.wait(), FailedWith(ErrorCode::cancelled));
+    const Transfer next = send(sender_, 1, tag, pattern(size));
+    EXPECT_TRUE(receive(receiver_, 0, tag, size).holds(size));
+    EXPECT_THAT(next.wait(), Succeeded());
+  }
+}
+
+TEST_F(AtTheLimit, ARefusedReceiveOutlivesTheCancelOfOneFromAnotherRank) {
+  const Transfer other = receive(receiver_, 1, tag, 1);
+  {
+    const FullProcess full;
+    EXPECT_THAT(receive(receiver_, 0, tag, 1).wait(), FailedWith(ErrorCode::no_room));
+  }
+  receiver_.cancel(other.id());
+  EXPECT_THAT(other.wait(), FailedWith(ErrorCode::cancelled));
+  EXPECT_THAT(receive(receiver_, 0, tag, size).wait(), FailedWith(ErrorCode::revoked));
+}
+
 TEST_F(AtTheLimit, OnRoomWaitsForAnOperationToEnd) {
   const Inbox<bool> room;
   {

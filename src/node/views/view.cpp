@@ -77,13 +77,15 @@ const std::optional<Commit>& View::committed() const { return state_->committed;
 void View::commit(Commit commit, Callback callback) const {
   const auto core = state_->core;
   if (commit.note.size() <= max_commit_note_bytes) {
-    // So that a drain or `close` reports its failure.
-    if (!callback) callback = detail::begin_work(channel(), {});
+    // So that a drain, `close` or the exit reports a failure that nobody hears.
+    const bool holds_drains = !callback;
+    callback = detail::begin_work(channel(), std::move(callback), holds_drains);
     return core->views.commit(state_->number, std::move(commit), std::move(callback));
   }
   core->refuse(std::move(callback), {}, ErrorCode::invalid_argument,
                fmt::format("a commit's note has {} bytes at most, not {}", max_commit_note_bytes,
-                           commit.note.size()));
+                           commit.note.size()),
+               /*is_send=*/true);
 }
 
 }  // namespace landfall

@@ -6,6 +6,7 @@
 #include <cassert>
 
 #include "memory/streaming.hpp"
+#include "protocol/base/resumer.hpp"
 #include "protocol/base/view_channels.hpp"
 
 namespace landfall::protocol {
@@ -25,16 +26,13 @@ CauseRef failure_of(const Operation& operation, const Cause& cause) {
   return make_cause(cause.code, fmt::format("{} failed: {}", operation.describe(), cause.text));
 }
 
-/// A program may exit with receives pending, so it need not hear that one has merely stopped
-/// waiting. That is also what the loss of a member means to a receive in a view.
 bool must_be_heard(const Operation& operation) {
   if (operation.kind != Kind::receive) return operation.kind == Kind::send;
-  const ErrorCode code = operation.failure->code;
   if (operation.is_in_collective()) return false;  // The collective has a hold.
-  if (code == ErrorCode::peer_lost) return view_of(operation.channel) == 0;
-  return code == ErrorCode::too_large || code == ErrorCode::invalid_argument ||
-         code == ErrorCode::no_room;
+  return is_more_than_an_ended_wait(operation.failure->code, operation.channel);
 }
+
+bool is_dropped(const Hold& hold) { return hold.awaited && hold.awaited->is_dropped(); }
 
 }  // namespace
 
@@ -88,9 +86,14 @@ void Ledger::complete(Operation& operation) {
 void Ledger::note_failure(Operation& operation) {
   const std::uint64_t view = view_of(operation.channel);
   if (operation.is_hidden() || (view != 0 && view < present_view_)) return;
-  // Whoever cancels an operation and then walks away has no question left.
-  if (operation.is_disowned && operation.failure->code == ErrorCode::cancelled) return;
-  const bool has_listener = operation.callback && !operation.is_disowned;
+  bool has_listener = static_cast<bool>(operation.callback);
+  if (const auto awaited = Resumer::state_of(operation.callback);
+      awaited && operation.by_age.is_linked()) {
+    if (operation.failure->code == ErrorCode::cancelled ||
+        (is_reporting_ && !awaited->is_dropped()))
+      return keep_for(*awaited, operation);
+    has_listener = false;
+  }
   if (!has_listener && operation.by_age.is_linked()) {
     if (CauseRef& error = error_of_drain_after(operation.order, view != 0); !error)
       error = failure_of(operation, *operation.failure);
@@ -102,6 +105,22 @@ void Ledger::note_failure(Operation& operation) {
   }
 }
 
+void Ledger::keep_for(detail::Awaited& awaited, const Operation& operation) {
+  const bool is_cancelled = operation.failure->code == ErrorCode::cancelled;
+  // Whoever cancels an operation and then walks away has no question left.
+  if (is_cancelled && operation.is_named_in_cancel) return;
+  awaited.keep(keep_failure(unheard_, {.tally = {operation.kind == Kind::send ? 1U : 0U,
+                                                 failure_of(operation, *operation.failure)},
+                                       .view = view_of(operation.channel),
+                                       .excusable_id = is_cancelled ? operation.id : 0}));
+}
+
+void Ledger::refuse(Operation& operation) {
+  open(operation);
+  if (gaps_ != nullptr) gaps_->note_refused(operation);
+  complete(operation);
+}
+
 void Ledger::complete_early(Operation& operation, CauseRef failure) {
   Operation& report = *Operation::allocate_beyond_limit(operation.kind);
   report.order = operation.order;
@@ -110,7 +129,6 @@ void Ledger::complete_early(Operation& operation, CauseRef failure) {
   report.sources = operation.sources;
   report.header = operation.header;
   report.label = operation.label;
-  report.is_disowned = operation.is_disowned;
   report.callback = std::exchange(operation.callback, {});
   report.on_completion = operation.on_completion;
   report.failure = std::move(failure);
@@ -136,12 +154,6 @@ void Ledger::open(Hold& hold) {
 void Ledger::complete(Hold& hold, const CauseRef& unheard) {
   hold.by_age.unlink();
   if (!unheard || hold.is_reported) return;
-  if (hold.disowned != 0) {
-    const std::uint64_t view = view_of(hold.channel);
-    CauseRef& error = error_of_drain_after(hold.order, view != 0);
-    if (!error && (view == 0 || view >= present_view_)) error = unheard;
-    return;
-  }
   unheard_->add(drains_completed_ + drains_before(hold.order), view_of(hold.channel),
                 [&] { return unheard; });
 }
@@ -166,6 +178,7 @@ void Ledger::give_up_sends() {
 
 void Ledger::note_alarms() {
   for (Hold& hold : holds_with_buffers_) {
+    if (hold.awaited && !is_dropped(hold)) continue;
     if (hold.alarm == nullptr || !*hold.alarm || drains_before(hold.order) < drains_.size() ||
         std::exchange(hold.is_reported, true))
       continue;
@@ -236,6 +249,9 @@ void Ledger::queue(Operation& operation) {
 bool Ledger::has_due_drains() const {
   if (drains_.empty() || has_any_before(pending_, *drains_.front())) return false;
   if (has_any_before(holds_with_buffers_, *drains_.front())) return false;
+  for (const Hold& hold : holds_beside_drains_) {
+    if (hold.order < drains_.front()->order && is_dropped(hold)) return false;
+  }
   // A post that was made under a hold may still be pending, and its callback must be queued first.
   return !has_any_before(holds_, *drains_.front()) || (holds_end_ && pending_.empty());
 }
@@ -245,8 +261,13 @@ void Ledger::complete_drains() {
     Operation& drain = *drains_.front();
     drains_.pop_front();
     if (!drain.failure && has_any_before(holds_, drain)) drain.failure = holds_end_;
-    if (is_reporting_ && unheard_->report_by(drains_completed_, drain.failure))
-      drain.untold = {unheard_, drain.failure};
+    if (is_reporting_ && unheard_->report_by(drains_completed_, drain.failure)) {
+      if (const auto awaited = Resumer::state_of(drain.callback)) {
+        awaited->keep(keep_failure(unheard_, {.tally = {1, drain.failure}}));
+      } else {
+        drain.untold = {unheard_, drain.failure};
+      }
+    }
     ++drains_completed_;
     queue(drain);
   }

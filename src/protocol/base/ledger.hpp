@@ -4,11 +4,16 @@
 #include <map>
 #include <vector>
 
+#include "protocol/base/gap_observer.hpp"
 #include "protocol/base/host.hpp"
 #include "protocol/base/operation.hpp"
 #include "protocol/base/table.hpp"
 #include "protocol/base/transfer_observer.hpp"
 #include "protocol/base/unheard_failures.hpp"
+
+namespace landfall::detail {
+struct Awaited;
+}
 
 namespace landfall::protocol {
 
@@ -20,11 +25,10 @@ struct Hold {
   bool borrows_buffer = false;  ///< Then not even closing gives it up.
   bool holds_drains = true;     ///< Otherwise only an exit takes note of it.
   ChannelId channel = 0;
-  /// Of a collective with no callback. It is set once that is bound to fail.
+  /// Of a collective with no callback, or with `awaited`. It is set once that is bound to fail.
   const std::atomic<bool>* alarm = nullptr;
-  /// The operation of a dropped `Pending`. If that has ended, the hold takes its failure to a
-  /// drain.
-  std::uint64_t disowned = 0;
+  /// Of its `Pending`. Once that is dropped, the work counts as having no callback.
+  std::shared_ptr<const detail::Awaited> awaited{};
   bool is_reported = false;
   ListHook by_age{};
 };
@@ -40,6 +44,15 @@ class Ledger {
   void open(Operation& operation);
   [[nodiscard]] Operation* find(std::uint64_t id) const { return Operation::find(id, *this); }
   void complete(Operation& operation);
+  /// Opens and completes a send or receive that came with its `failure`.
+  void refuse(Operation& operation);
+  void set_gap_observer(GapObserver& gaps) { gaps_ = &gaps; }
+  void note_cancel(const Operation& first) {
+    if (gaps_ != nullptr) gaps_->note_cancel(first);
+  }
+  void note_session(Rank peer, bool is_live, bool is_loss) {
+    if (gaps_ != nullptr) gaps_->note_session(peer, is_live, is_loss, opened_);
+  }
   /// Reports the failure now. The operation stays open, as one of the library's own.
   void complete_early(Operation& operation, CauseRef failure);
   /// Ends an operation that has no callback and that the application has never seen.
@@ -121,6 +134,7 @@ class Ledger {
   [[nodiscard]] std::size_t drains_before(std::uint64_t order) const;
   void note_unheard(const Operation& send, const Cause& cause);
   void note_failure(Operation& operation);
+  void keep_for(detail::Awaited& awaited, const Operation& operation);
   CauseRef& error_of_drain_after(std::uint64_t order, bool is_in_a_view = false);
 
   AgeList pending_;
@@ -149,6 +163,7 @@ class Ledger {
   std::vector<Operation*> unstamped_;
   Time last_ready_at_{};
   TransferObserver* observer_ = nullptr;
+  GapObserver* gaps_ = nullptr;
   std::vector<std::shared_ptr<const OtherWaits>> other_waits_;
 };
 

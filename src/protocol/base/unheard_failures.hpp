@@ -3,7 +3,10 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <set>
 
+#include "landfall/function.hpp"
+#include "landfall/types.hpp"
 #include "protocol/base/cause.hpp"
 
 namespace landfall::protocol {
@@ -20,6 +23,14 @@ class UnheardFailures {
     CauseRef first{};         ///< Null if there are none.
   };
 
+  /// A failure that a `Pending` holds.
+  struct Kept {
+    Tally tally;  ///< With no `sends`, as for a receive, only a drain reports it.
+    std::uint64_t view = 0;
+    /// Of an operation that was cancelled with an earlier one. The program may yet cancel it too.
+    std::uint64_t excusable_id = 0;
+  };
+
   /// In place of a drain's number: whichever completes next.
   static constexpr std::uint64_t next_drain = UINT64_MAX;
 
@@ -33,36 +44,13 @@ class UnheardFailures {
   }
 
   /// The drain completes with `failure`, which this sets if a failure waits for the next drain.
-  /// Returns whether it reports any of these failures.
-  bool report_by(std::uint64_t drain, CauseRef& failure) {
-    const std::lock_guard lock(mutex_);
-    const std::size_t before = by_drain_.size();
-    for (const std::uint64_t number : {drain, next_drain}) {
-      for (const bool is_in_a_view : {false, true}) {
-        const auto entry = by_drain_.extract({number, is_in_a_view});
-        if (entry && !failure) failure = entry.mapped().first;
-      }
-    }
-    return by_drain_.size() < before;
-  }
-
-  void excuse_views_before(std::uint64_t view) {
-    const std::lock_guard lock(mutex_);
-    present_view_ = view;
-    std::erase_if(by_drain_, [](const auto& entry) { return entry.first.second; });
-  }
-
+  /// Returns whether it reports any that would fail the process.
+  bool report_by(std::uint64_t drain, CauseRef& failure);
+  void excuse_views_before(std::uint64_t view);
+  /// The program has cancelled an operation that had ended.
+  void excuse(std::uint64_t id);
   /// Those with no callback. The caller must report them. It allocates nothing.
-  Tally take() {
-    const std::lock_guard lock(mutex_);
-    Tally all;
-    for (const auto& [drain, tally] : by_drain_) {
-      all.sends += tally.sends;
-      if (!all.first) all.first = tally.first;
-    }
-    by_drain_.clear();
-    return all;
-  }
+  Tally take();
 
   /// Those for which an `Untold` exists, with the cause of the latest.
   Tally untold() {
@@ -72,9 +60,14 @@ class UnheardFailures {
 
  private:
   friend class Untold;
+  friend Function<void()> keep_failure(std::shared_ptr<UnheardFailures> among, Kept failure);
+
+  void leave(const Kept& failure);
 
   std::mutex mutex_;
   std::map<std::pair<std::uint64_t, bool>, Tally> by_drain_;
+  std::set<std::uint64_t> held_excusables_;
+  std::map<std::uint64_t, Kept> left_excusables_;
   std::uint64_t present_view_ = 0;
   Tally untold_;
 };
@@ -103,5 +96,13 @@ class Untold {
  private:
   std::shared_ptr<UnheardFailures> among_;
 };
+
+/// It is untold until the result is destroyed. Calling the result leaves it to the next drain.
+Function<void()> keep_failure(std::shared_ptr<UnheardFailures> among,
+                              UnheardFailures::Kept failure);
+
+/// For a receive or a get. A program may exit with those pending, so it need not hear that one has
+/// merely stopped waiting. That is also what the loss of a member means in a view.
+bool is_more_than_an_ended_wait(ErrorCode code, ChannelId channel);
 
 }  // namespace landfall::protocol

@@ -95,7 +95,7 @@ void Inbox::add_posted(Operation& receive, ReceiveQueue& queue) {
 void Inbox::cancel(Operation& receive) {
   if (receive.stage != Stage::waiting || Matcher::is_cancelled(receive)) return;
   const Key tag{receive.tag, receive.channel};
-  const std::uint64_t last_order = context_.ledger.last_order();
+  const std::uint64_t last_order = receive.cancels_through = context_.ledger.last_order();
   if (!matcher_.has_wildcards_on(tag) && !is_cancelling_on(tag))
     return cancel_from(receive, last_order);
 
@@ -136,6 +136,7 @@ void Inbox::fail(Operation& receive, const Obstacle& obstacle) {
   if (Matcher::is_cancelled(receive)) {
     matcher_.remove(receive);
     if (receive.awaits_buffer) ask_again_for(receive);
+    context_.ledger.note_cancel(receive);
     return deliveries_.fail_out_of_turn(receive, cancellation_);
   }
   if (receive.stage == Stage::waiting) {

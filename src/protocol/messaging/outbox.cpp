@@ -456,6 +456,7 @@ Operation* Outbox::cancel_next(Operation& send) {
   } else {
     later = nullptr;
   }
+  context_.ledger.note_cancel(send);
   decide(send, cancellation_);
   // It was never a message, so it need not wait for the ones before it.
   send.by_tag.unlink();

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A model-made test of a failed get whose callback is still queued at exit(0). CONTROL=1: the worker is free.
-# Known issue: never heard, and the status is 0
 source "$(dirname "$0")/../core/lib.sh"
 build last_steps
 job 30 2 ./last_steps failed_get

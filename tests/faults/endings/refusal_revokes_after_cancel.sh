@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # M7: a model-made test of a cancel that wins ahead of a refused send. A and B are sent later.
 # CONTROL=1: the second send is accepted, and so is cancelled too.
-# Known issue: got revoked and revoked
 source "$(dirname "$0")/../exits/lib.sh"
 build ../exits/gaps
 job 60 2 ./gaps cancel

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # F6: a model-made test of a refused receive whose source is then replaced and readmitted.
 # CONTROL=1: that receive is not posted.
-# Known issue: first receive got revoked
 source "$(dirname "$0")/../exits/lib.sh"
 build ../exits/gaps
 run log -n 2 --restart -- ./gaps restart
