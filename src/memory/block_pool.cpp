@@ -34,6 +34,12 @@ constexpr std::size_t round_up(std::size_t value, std::size_t unit) {
   return (value + unit - 1) / unit * unit;
 }
 
+/// Whole pages let tiles of nearly one size take each other's place. They would add up to half to a
+/// smaller block.
+constexpr std::size_t footprint_of(std::size_t bytes) {
+  return round_up(bytes, bytes < slab_bytes ? alignment : page_bytes);
+}
+
 }  // namespace
 
 /// Small blocks come from a stack for each size, so the next one is likely still in cache. Large
@@ -55,13 +61,12 @@ class BlockPool::Heap {
 
   std::byte* take(std::size_t bytes) {
     const std::lock_guard lock(mutex_);
+    bytes = footprint_of(bytes);
     if (bytes > max_small_bytes) {
-      bytes = round_up(bytes, page_bytes);
       std::byte* const data = take_range(bytes, bytes).data();
       ++large_blocks_;
       return data;
     }
-    bytes = round_up(bytes, alignment);
     if (spares_[bytes / alignment] != nullptr) return take_spare(bytes);
     if (slab_.size() < bytes) {
       if (!slab_.empty()) add_spare(slab_.data(), slab_.size());
@@ -73,14 +78,14 @@ class BlockPool::Heap {
 
   void give(std::byte* data, std::size_t bytes) {
     const std::lock_guard lock(mutex_);
+    bytes = footprint_of(bytes);
     if (is_retired_) {
-      resident_.stop_using(
-          {data, round_up(bytes, bytes <= max_small_bytes ? alignment : page_bytes)});
+      resident_.stop_using({data, bytes});
       return resident_.release_free_pages();
     }
-    if (bytes <= max_small_bytes) return add_spare(data, round_up(bytes, alignment));
+    if (bytes <= max_small_bytes) return add_spare(data, bytes);
     --large_blocks_;
-    give_range(data, round_up(bytes, page_bytes));
+    give_range(data, bytes);
   }
 
   /// Nothing may be taken afterwards, so free memory need not be listed.

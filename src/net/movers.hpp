@@ -10,6 +10,7 @@
 #include "net/network.hpp"
 #include "net/placement.hpp"
 #include "net/seat.hpp"
+#include "net/slow_faults.hpp"
 #include "net/thread_reserve.hpp"
 #include "net/thread_usage.hpp"
 #include "os/elapsed_clock.hpp"
@@ -44,6 +45,7 @@ class Movers final : public protocol::BulkHost {
   bool touch_pages(std::span<const iovec> memory, protocol::Access access) override;
   void populate(std::span<std::byte> part) override { memory::populate(part); }
   bool is_resident(std::span<const iovec> memory) override { return memory::is_resident(memory); }
+  bool are_faults_slow() override { return slow_faults_.are_common(); }
   void run_aside(Function<void()>&& work) override;
   bool replace_mover(protocol::LoopIndex loop) override;
   void wake(protocol::LoopIndex loop) override { to_wake_.set(loop); }
@@ -83,6 +85,7 @@ class Movers final : public protocol::BulkHost {
   std::bitset<64> to_wake_;  ///< By loop, once the lock is released.
   std::atomic<bool> stopping_{false};
   std::atomic<std::size_t> held_up_{0};  ///< Replaced movers, and work aside, that go on.
+  SlowFaults slow_faults_;
   protocol::Time next_close_look_{};
   std::vector<std::shared_ptr<Mover>> serving_;  ///< By loop, and under the lock.
   ThreadReserve threads_;

@@ -4,26 +4,14 @@
 
 namespace landfall::store {
 
-namespace {
-
-/// The pool gives a block of over two pages whole ones.
-std::uint64_t padding_of(std::uint64_t size) {
-  constexpr std::uint64_t page = 4 << 10;
-  return size > 2 * page ? (page - size % page) % page : 0;
-}
-
-}  // namespace
-
 struct Cache::Memory {
   Memory(Cache& own_cache, std::uint64_t size)
       : cache(own_cache), pool(cache.pool_), block(pool->allocate(size)) {
     cache.used_bytes_ += charge_for(size);
-    cache.padding_bytes_ += padding_of(size);
   }
   Memory(const Memory&) = delete;
   ~Memory() {
     cache.used_bytes_ -= charge_for(block.size());
-    cache.padding_bytes_ -= padding_of(block.size());
     cache.on_room_();
   }
 
@@ -58,12 +46,7 @@ bool Cache::has_whole(const Edition& edition) const {
 }
 
 bool Cache::make_room(std::uint64_t bytes, std::span<const Edition> spared) {
-  // Padding beyond the pool's slack evicts blocks. It keeps no get out, since a program sets the
-  // cap by the sizes of the blocks that it must pin together.
-  const auto is_too_full = [&] {
-    return used_bytes_ + bytes + padding_bytes_ - std::min(padding_bytes_, capacity_ / 16) >
-           capacity_;
-  };
+  const auto is_too_full = [&] { return used_bytes_ + bytes > capacity_; };
   for (auto next = unpinned_.begin(); next != unpinned_.end() && is_too_full();) {
     if (std::ranges::binary_search(spared, *next)) {
       ++next;
@@ -72,7 +55,7 @@ bool Cache::make_room(std::uint64_t bytes, std::span<const Edition> spared) {
       next = unpinned_.erase(next);
     }
   }
-  return used_bytes_ + bytes <= capacity_;
+  return !is_too_full();
 }
 
 Cache::Entry& Cache::add(const Edition& edition, std::uint64_t size) {

@@ -61,7 +61,6 @@ class Cache {
   std::uint64_t capacity_ = 0;
   std::uint64_t max_unpinned_bytes_ = 0;
   std::uint64_t used_bytes_ = 0;
-  std::uint64_t padding_bytes_ = 0;  ///< What the blocks take beyond that, as whole pages.
   std::uint64_t pinned_bytes_ = 0;
   /// A pool keeps its free pages, so each capacity has a new one. Its blocks hold the old one.
   std::shared_ptr<BlockPool> pool_;

@@ -50,6 +50,8 @@ class Host {
   /// Takes it on another thread. The result is empty if the memory is the program's, and is bad.
   virtual void checksum(std::span<const std::byte> bytes, bool is_programs,
                         Function<void(std::optional<std::uint32_t>)> done) = 0;
+  /// Runs `step` if some page of `bytes` is not in memory. Another thread asks, and touches none.
+  virtual void if_paged_out(std::span<const std::byte> /*bytes*/, Function<void()>&& /*step*/) {}
   [[nodiscard]] virtual Clock::time_point now() const = 0;
   virtual void defer(Function<void()> step) = 0;
   /// Runs `step` after `delay`, or never if the store has ended by then.

@@ -94,6 +94,10 @@ struct Hurry {
   std::int32_t priority;
   std::uint32_t unused = 0;
 };
+/// From the owner: the block is slow to page in, so no other fetch should wait for this one.
+struct Paging {
+  FetchName fetch;
+};
 /// To the owner: this rank no longer wants the block.
 struct Leave {
   FetchName fetch;
@@ -110,7 +114,7 @@ struct Probe {
 };
 
 using Control = std::variant<Ask, Forget, Grant, AskAgain, Join, Pull, Feed, Report, Leave, Verdict,
-                             Probe, Urge, Hurry>;
+                             Probe, Urge, Hurry, Paging>;
 
 /// A `Control` on the wire.
 struct Header {

@@ -40,6 +40,11 @@ std::optional<std::uint32_t> guarded_checksum(std::span<const std::byte> bytes) 
   return is_good ? std::optional(checksum) : std::nullopt;
 }
 
+bool is_resident(std::span<const std::byte> bytes) {
+  const iovec memory{const_cast<std::byte*>(bytes.data()), bytes.size()};
+  return memory::is_resident({&memory, 1});
+}
+
 }  // namespace
 
 std::shared_ptr<Service> Service::of(const Channel& channel) {
@@ -193,9 +198,17 @@ void Service::checksum(std::span<const std::byte> bytes, bool is_programs,
   side_thread_->run_at(Clock::now(), [&thread = *side_thread_, bytes, is_programs,
                                       work = std::move(work)]() mutable {
     // A page fault must not hold up the timers, or the checksums of other blocks.
-    const iovec memory{const_cast<std::byte*>(bytes.data()), bytes.size()};
-    is_programs && !memory::is_resident({&memory, 1}) ? thread.run_aside(std::move(work)) : work();
+    is_programs && !is_resident(bytes) ? thread.run_aside(std::move(work)) : work();
   });
+}
+
+void Service::if_paged_out(std::span<const std::byte> bytes, Function<void()>&& step) {
+  side_thread_->run_at(Clock::now(),
+                       [weak = weak_from_this(), bytes, step = std::move(step)]() mutable {
+                         if (is_resident(bytes)) return;
+                         if (const auto self = weak.lock(); self && !self->has_ended_)
+                           self->post([step = std::move(step)](Machine&) mutable { step(); });
+                       });
 }
 
 std::vector<PendingOperation> Service::oldest(std::size_t most) const {

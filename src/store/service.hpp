@@ -55,6 +55,7 @@ class Service final : public std::enable_shared_from_this<Service>,
   void revoke(std::string_view reason) override { channel_.revoke(reason); }
   void checksum(std::span<const std::byte> bytes, bool is_programs,
                 Function<void(std::optional<std::uint32_t>)> done) override;
+  void if_paged_out(std::span<const std::byte> bytes, Function<void()>&& step) override;
   [[nodiscard]] Clock::time_point now() const override { return Clock::now(); }
   void defer(Function<void()> step) override;
   void after(Clock::duration delay, Function<void()> step) override;

@@ -73,7 +73,7 @@ class Forgeries {
          AskAgain{script_.mostly(bucket_of(key))}, Join{fetch, flag, priority, flag},
          Pull{fetch, chunk, priority, below(ranks), 0}, Feed{fetch, chunk, priority},
          Report{fetch, chunk, flag}, Leave{fetch}, Verdict{fetch, flag}, Probe{},
-         Urge{fetch, priority}, Hurry{fetch, priority}});
+         Urge{fetch, priority}, Hurry{fetch, priority}, Paging{fetch}});
   }
 
   sim::Choices script_;

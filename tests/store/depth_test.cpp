@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include <set>
 #include <thread>
 
 #include "memory/pages.hpp"
@@ -102,14 +103,22 @@ TEST_F(DeepStore, AnOwnerHasFewTransfersUnderWayToOneRank) {
   EXPECT_THAT(ended_, testing::AllOf(testing::SizeIs(count), testing::Each(Succeeded())));
 }
 
-TEST_F(DeepStore, ACacheCountsThePagesThatItsBlocksTake) {
+TEST_F(DeepStore, TheBlocksOfACacheTakeNoMorePagesThanItsCapAllows) {
   constexpr std::size_t size = 8200;
   open({.cache_bytes = mib}, 200, size);
+  std::set<std::uintptr_t> pages;
+  std::vector<Pinned> held;
   for (BlockKey key = 0; key < 200; ++key) {
-    get({1, key});
+    if (held.size() == mib / size) held.clear();
+    const BlockName name{1, key};
+    network_.machine(0).gets().start(
+        GetId{++posted_}, {&name, 1}, 0,
+        [&](const Completion&, std::vector<Pinned> pins) { held.push_back(pins.at(0)); });
     network_.run_for(10s);
+    const auto start = reinterpret_cast<std::uintptr_t>(held.back().data());
+    for (auto at = start; at < start + size; ++at) pages.insert(at / page_bytes);
   }
-  EXPECT_LE(snapshot().cached_bytes / size * 12 * kib, mib + mib / 8);
+  EXPECT_LE(pages.size() * page_bytes, mib + mib / 8);
 }
 
 TEST(StoreMemory, AStoreThatIsGoneKeepsOnlyThePagesOfItsPins) {

@@ -25,6 +25,8 @@ class BulkHost {
   virtual bool replace_mover(LoopIndex loop) = 0;
   /// Only within `unlocked`. Whether `touch_pages` is likely to be quick.
   virtual bool is_resident(std::span<const iovec> /*memory*/) { return true; }
+  /// Whether `touch_pages` has lately slept for long, and more than once.
+  virtual bool are_faults_slow() { return false; }
   /// Runs `work` later, with the lock, on a thread that serves no loop. Only a host that has denied
   /// `is_resident` is asked to.
   virtual void run_aside(Function<void()>&& /*work*/) {}

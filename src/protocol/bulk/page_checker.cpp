@@ -123,12 +123,13 @@ void PageChecker::let_go(const PageCheck& check, const Visit& on_change) {
 }
 
 /// Asking what is resident needs the address space, which some faults hold. Starting a thread needs
-/// it too, so several replacements show that these faults do not.
+/// it too, so several replacements show that these faults do not. Faults that end before a
+/// replacement add up all the same, and cannot hold it for long.
 bool PageChecker::may_set_aside(const Transfer& transfer) const {
   constexpr std::size_t fewest_held = 8;
   constexpr std::size_t most_held = 1000;
-  return held_ >= fewest_held && held_ < most_held && !transfer.was_set_aside &&
-         !transfer.operation->is_bundle;
+  return (held_ >= fewest_held || host_.are_faults_slow()) && held_ < most_held &&
+         !transfer.was_set_aside && !transfer.operation->is_bundle;
 }
 
 void PageChecker::set_aside(const PageCheck::Step& step, LoopIndex loop, const Visit& on_change) {

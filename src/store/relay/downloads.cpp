@@ -36,34 +36,31 @@ void Downloads::join(Download& download) {
 }
 
 /// A fetch waits only for those that are at least as urgent.
-void Downloads::advance_line(Rank owner, bool admits_all) {
+void Downloads::advance_line(Rank owner) {
   Line& line = lines_[owner];
   const auto has_room = [&] {
     return line.joined.size() < most_joined ||
            line.waiting.begin()->first.first <
                std::next(line.joined.begin(), most_joined - 1)->first.first;
   };
-  constexpr std::size_t most_in_a_step = 1000;
-  for (std::size_t n = 0;
-       !line.waiting.empty() && ((admits_all && n < most_in_a_step) || has_room()); ++n)
+  while (!line.waiting.empty() && has_room())
     join(downloads_.at(
         line.joined.insert(line.waiting.extract(line.waiting.begin())).position->second));
-  if (admits_all && !line.waiting.empty())
-    return host_.after({}, [this, owner] { advance_line(owner, /*admits_all=*/true); });
-  if (line.waiting.empty() || std::exchange(line.is_watched, true)) return;
-  // If none ends, their pages may be slow to come, which must hold up no other block.
-  host_.after(relay_timeout, [this, owner, ended = line.ended] {
-    lines_[owner].is_watched = false;
-    advance_line(owner, /*admits_all=*/lines_[owner].ended == ended);
-  });
+}
+
+void Downloads::handle(Rank /*source*/, const Paging& paging) {
+  Download* const download = find(paging.fetch);
+  if (download == nullptr || lines_[download->edition.owner].joined.erase(download->place()) == 0)
+    return;
+  download->is_paging = true;
+  advance_line(download->edition.owner);
 }
 
 bool Downloads::leave_line(const Download& download) {
-  if (!download.is_cached) return true;
+  if (!download.is_cached || download.is_paging) return true;
   Line& line = lines_[download.edition.owner];
   if (line.waiting.erase(download.place()) > 0) return false;
   if (line.joined.erase(download.place()) == 0) return false;
-  ++line.ended;
   advance_line(download.edition.owner);
   return true;
 }

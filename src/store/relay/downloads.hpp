@@ -38,6 +38,7 @@ class Downloads {
   void handle(Rank source, const Pull& pull);
   void handle(Rank source, const Feed& feed);
   void handle(Rank source, const Hurry& hurry);
+  void handle(Rank source, const Paging& paging);
   void handle(Rank source, const Verdict& verdict);
   void handle_loss(Rank rank, const Error& error);
   /// The channel has ended. Fails and drops every edition.
@@ -52,8 +53,6 @@ class Downloads {
   struct Line {
     std::map<Place, Edition> joined;
     std::map<Place, Edition> waiting;
-    std::uint64_t ended = 0;
-    bool is_watched = false;
   };
   struct Download : Request {
     std::uint64_t id = 0;
@@ -62,6 +61,7 @@ class Downloads {
     Clock::time_point started_at{};
     Clock::time_point last_chunk_at{};
     absl::flat_hash_map<std::uint32_t, OperationId> receives{};  ///< Those under way, by chunk.
+    bool is_paging = false;  ///< It has joined, and has given up its place in the line.
 
     [[nodiscard]] Place place() const { return {-std::int64_t{priority}, id}; }
     [[nodiscard]] unsigned chunks() const { return chunk_count(buffer.size(), is_cached); }
@@ -73,7 +73,7 @@ class Downloads {
   /// Null unless that very fetch is under way.
   Download* find(const FetchName& fetch);
   void join(Download& download);
-  void advance_line(Rank owner, bool admits_all = false);
+  void advance_line(Rank owner);
   /// Returns whether the owner had been told of it.
   bool leave_line(const Download& download);
   void watch_relay(OperationId receive, std::weak_ptr<const Pull> pending);

@@ -36,6 +36,8 @@ void Uploads::handle(Rank source, const Join& join) {
   upload.has_moved = true;
   active_.insert(edition.version);
   if (upload.swarm.size() > 1 && upload.checksums.empty()) take_checksums(upload);
+  // Slow blocks tend to come together.
+  if (paging_.use_count() > 1) check_pages(upload);
   advance(upload);
   watch_for_stalls();
 }
@@ -165,6 +167,27 @@ void Uploads::begin(Upload& upload, const Swarm::Transfer& transfer) {
              });
 }
 
+/// Each fetcher that is told may join another block, so their number is limited.
+void Uploads::check_pages(Upload& upload) {
+  constexpr long most_paging = 8192;
+  if (paging_.use_count() > most_paging) return;
+  bool has_unchecked = false;
+  for (auto& [rank, fetcher] : upload.fetchers)
+    has_unchecked |= !std::exchange(fetcher.is_checked, true);
+  if (!has_unchecked) return;
+  host_.if_paged_out(upload.block.as<std::byte>(), [this, edition = upload.edition] {
+    const auto found = uploads_.find(edition.version);
+    if (found == uploads_.end()) return;
+    for (auto& [rank, fetcher] : found->second.fetchers) {
+      if (fetcher.paging) continue;
+      fetcher.is_checked = paging_.use_count() <= most_paging;
+      if (!fetcher.is_checked) continue;
+      fetcher.paging = paging_;
+      peers_.tell(rank, Paging{{edition, fetcher.id}});
+    }
+  });
+}
+
 /// A block that stands still while this rank's link is busy is only waiting for its turn, unless
 /// one of its ranks has stopped.
 void Uploads::watch_for_stalls() {
@@ -173,6 +196,7 @@ void Uploads::watch_for_stalls() {
     const bool was_busy = std::exchange(has_sent_a_chunk_, false);
     for (const std::uint64_t version : active_) {
       Upload& upload = uploads_.at(version);
+      check_pages(upload);
       if (std::exchange(upload.has_moved, false)) continue;
       const auto is_silent = [this](const auto& each) { return peers_.is_silent(each.first); };
       if (was_busy && std::ranges::none_of(upload.fetchers, is_silent)) continue;

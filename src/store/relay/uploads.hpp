@@ -39,6 +39,8 @@ class Uploads {
     std::uint64_t id = 0;
     std::int32_t priority = 0;
     Peers::Watch watch;
+    bool is_checked = false;         ///< For pages that are not in memory.
+    std::shared_ptr<void> paging{};  ///< Set once it has been told of those.
   };
   /// An edition that some rank has joined.
   struct Upload {
@@ -62,6 +64,7 @@ class Uploads {
   void follow_most_urgent(Upload& upload);
   void begin(Upload& upload, const Swarm::Transfer& transfer);
   void watch_for_stalls();
+  void check_pages(Upload& upload);
 
   Host& host_;
   Peers& peers_;
@@ -70,7 +73,8 @@ class Uploads {
   std::set<std::uint64_t> active_;  ///< The versions that have fetchers.
   /// How many chunks of each version this rank is sending. None has an entry of 0.
   absl::flat_hash_map<std::uint64_t, unsigned> sending_;
-  bool has_sent_a_chunk_ = false;  ///< Since the last look for stalls.
+  bool has_sent_a_chunk_ = false;                            ///< Since the last look for stalls.
+  std::shared_ptr<void> paging_ = std::make_shared<char>();  ///< Counts the fetchers that hold it.
   bool is_timer_set_ = false;
 };
 

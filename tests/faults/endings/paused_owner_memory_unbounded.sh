@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # U6: a model-made test of an owner that is paused for 1.2 s at a time, while six ranks each get 50,000
 # of its blocks. It may grow by 240 MiB at most. CONTROL=1: no pause.
-# Known issue: made the owner grow
 # Heavy: The ranks take 4 GiB.
 # shellcheck disable=SC2016  # The ranks' shells expand these.
 source "$(dirname "$0")/../store/lib.sh"
