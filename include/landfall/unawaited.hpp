@@ -18,6 +18,9 @@ namespace detail {
 
 /// What a `Pending` shares with its operation.
 struct Awaited {
+  /// A `Pending` whose constructor throws is never dropped.
+  ~Awaited() { drop(); }
+
   void finish() {
     if (other_side_came.exchange(true)) waiter.resume();
   }

@@ -5,8 +5,7 @@
 **Cause.** `exit(0)` closed the node only if it had a send pending, so a confirmation that waited
 for a ride ended with the process.
 
-**Fix.** `exit(0)` always closes an open node. A queue that runs callbacks inside `push` still
-cannot: its `exit` is inside a turn.
+**Fix.** `exit(0)` always closes an open node. For one inside a turn, see core-15.
 
 **Test.** `ExitWithZero.ClosesTheNodeAsQuickExitDoes`.
 

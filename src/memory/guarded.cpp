@@ -25,6 +25,8 @@ struct ThreadState {
 
   std::atomic<Attempt*> attempt{nullptr};
   Mask mask = Mask::unknown;
+  bool is_in_a_turn = false;
+  bool trusts_handlers = false;
 };
 
 /// In a shared library, a thread's first use of this may allocate. So the handler, which runs on
@@ -227,6 +229,10 @@ void catch_faults_again() {
   if (has_state_key && std::ranges::any_of(faults, is_unhandled)) catch_faults();
 }
 
+GuardedTurn::GuardedTurn() { this_thread.is_in_a_turn = true; }
+
+GuardedTurn::~GuardedTurn() { this_thread.is_in_a_turn = this_thread.trusts_handlers = false; }
+
 /// A vector instruction may name the start of the cache line that it was to read part of.
 bool Guard::covers(const void* address) const {
   constexpr std::uintptr_t line_bytes = 64;
@@ -238,6 +244,7 @@ bool Guard::covers(const void* address) const {
 /// Asking for the mask is a system call, so a thread that once let faults in is trusted to go on.
 bool guarded(absl::FunctionRef<void(Guard&)> work) {
   ThreadState& state = this_thread;
+  if (!std::exchange(state.trusts_handlers, state.is_in_a_turn)) catch_faults_again();
   return state.mask == ThreadState::Mask::lets_faults_in ? attempt(state, work)
                                                          : attempt_unblocked(state, work);
 }

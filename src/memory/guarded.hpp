@@ -17,6 +17,16 @@ void catch_faults();
 /// The same, but only if the default action is back, and otherwise without a lock.
 void catch_faults_again();
 
+/// A library that ends may put back the default action, so each access asks for the handlers. That
+/// takes two system calls. While one of these lives, only the thread's first access makes them.
+class GuardedTurn {
+ public:
+  GuardedTurn();
+  GuardedTurn(const GuardedTurn&) = delete;
+  GuardedTurn& operator=(const GuardedTurn&) = delete;
+  ~GuardedTurn();
+};
+
 /// The memory in which a fault is expected. One anywhere else is a bug, or a signal handler's.
 class Guard {
  public:

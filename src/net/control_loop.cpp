@@ -9,6 +9,7 @@
 #include <ctime>
 #include <limits>
 
+#include "memory/guarded.hpp"
 #include "net/progress_thread.hpp"
 
 namespace landfall::net {
@@ -132,6 +133,19 @@ void ControlLoop::run() {
   run_after_end();
 }
 
+void ControlLoop::close_in_last_turn() {
+  // It would confirm receives whose callbacks are not queued, and a queue cannot be entered twice.
+  const bool may_close = !ended_ && engine_.ledger().abandon_delivery(*this) &&
+                         !engine_.inbox().deliveries().has_receives_to_settle();
+  engine_.ledger().stop_reporting();
+  if (!may_close) return;
+  engine_.links().abandon_turn();
+  engine_.sessions().begin_exit(/*closes=*/true);
+  for (bool is_busy = true; !engine_.sessions().finish_closing();)
+    is_busy = take_turn(poller_.wait_for(is_busy ? 0ms : 1ms));
+  health_.stop();
+}
+
 void ControlLoop::stand_in(Operation& held) {
   engine_.take_over(held);
   if (!std::exchange(is_on_worker_, false)) return serve();
@@ -205,6 +219,8 @@ HandOffs::Result ControlLoop::take_handed_turn() {
 }
 
 bool ControlLoop::take_turn(std::span<const epoll_event> events) {
+  const memory::GuardedTurn turn;
+  memory_shortage::keep_handler();
   mailbox_.wake_up();
   engine_.begin_turn();
   answer_memory_shortage();

@@ -62,6 +62,8 @@ class ControlLoop final : public protocol::EngineHost {
     work(engine_);
     mailbox_.run_all();
   }
+  /// For such a callback too. Takes turns until the node has closed, if it can do so safely.
+  void close_in_last_turn();
   /// Only for a callback that runs inside a turn.
   [[nodiscard]] bool has_session_with(Rank rank) { return engine_.peer(rank).is_live(); }
   const std::shared_ptr<protocol::UnheardFailures>& unheard_failures() {

@@ -4,8 +4,11 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <chrono>
+#include <mutex>
 #include <new>
 #include <thread>
 
@@ -27,18 +30,38 @@ constexpr int most_tries = 7s / pause;
 
 std::atomic<void*> reserve{nullptr};
 std::atomic<std::uint32_t> shortages{0};
-std::atomic<bool> was_installed{false};
-/// The program's own handler, which this one took the place of.
-std::atomic<std::new_handler> programs_handler{nullptr};
+
+/// The program's handlers, by the slot of the one that stands in for each. A later handler may call
+/// the one that it found, or put it back, so a single stand-in could not tell whom to call.
+constexpr std::size_t slots = 32;
+std::array<std::atomic<std::new_handler>, slots> programs_handlers{};
+std::size_t slots_used = 0;
+std::mutex installing;
 
 thread_local int tries = 0;
 thread_local Clock::time_point tried_at{};
 
-void handle_failed_allocation();
+void handle_failed_allocation(std::size_t slot);
 
-void install() {
-  const std::new_handler found = std::set_new_handler(&handle_failed_allocation);
-  if (found != &handle_failed_allocation) programs_handler = found;
+template <std::size_t... Slots>
+constexpr std::array<std::new_handler, slots> stand_ins_for(std::index_sequence<Slots...> /*all*/) {
+  return {[] { handle_failed_allocation(Slots); }...};
+}
+constexpr auto stand_ins = stand_ins_for(std::make_index_sequence<slots>());
+
+/// `slots` for a handler that is not one of Landfall's.
+std::size_t slot_of(std::new_handler handler) {
+  return std::ranges::find(stand_ins, handler) - stand_ins.begin();
+}
+
+/// The handler itself if it needs none, or if the slots are used up.
+std::new_handler stand_in_for(std::new_handler handler) {
+  if (slot_of(handler) < slots) return handler;
+  for (std::size_t slot = 0; slot < slots; ++slot) {
+    if (slot == slots_used) programs_handlers[slots_used++] = handler;
+    if (programs_handlers[slot] == handler) return stand_ins[slot];
+  }
+  return handler;
 }
 
 void release_reserve() {
@@ -46,19 +69,17 @@ void release_reserve() {
 }
 
 /// It returns if it has made room.
-void call_programs_handler() {
-  const std::new_handler handler = programs_handler;
+void call_programs_handler(std::size_t slot) {
+  const std::new_handler handler = programs_handlers[slot];
   if (handler == nullptr) throw std::bad_alloc();
   // A handler that has done all that it can may name a successor, or none.
-  const absl::Cleanup stay = [was_in_place = std::get_new_handler() == &handle_failed_allocation] {
-    if (was_in_place) install();
-  };
+  const absl::Cleanup stay = keep_handler;
   handler();
 }
 
-void handle_failed_allocation() {
+void handle_failed_allocation(std::size_t slot) {
   try {
-    return call_programs_handler();
+    return call_programs_handler(slot);
   } catch (const std::bad_alloc&) {
     if (!protocol::AllocationScope::waits()) throw;
   }
@@ -76,15 +97,26 @@ void handle_failed_allocation() {
 
 /// The library may be unloaded before the process ends.
 [[gnu::destructor]] void uninstall() {
-  if (std::get_new_handler() == &handle_failed_allocation) std::set_new_handler(programs_handler);
+  if (const std::size_t slot = slot_of(std::get_new_handler()); slot < slots)
+    std::set_new_handler(programs_handlers[slot]);
   release_reserve();
 }
 
 }  // namespace
 
+void keep_handler() {
+  if (slot_of(std::get_new_handler()) < slots) return;
+  const std::lock_guard lock(installing);
+  // If the program sets another meanwhile, that one counts.
+  for (std::new_handler expected = std::get_new_handler(), wanted = expected;;) {
+    const std::new_handler stand_in = stand_in_for(wanted);
+    wanted = std::set_new_handler(stand_in);
+    if (wanted == std::exchange(expected, stand_in)) return;
+  }
+}
+
 bool prepare() {
-  // A handler that the program has set since may call this one, or put it back later.
-  if (!was_installed.exchange(true) || std::get_new_handler() == nullptr) install();
+  keep_handler();
   if (reserve.load() != nullptr) return true;
   void* const memory =
       mmap(nullptr, reserve_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

@@ -13,6 +13,8 @@ namespace landfall::net::memory_shortage {
 /// Maps the reserve if it is missing, and installs the handler, at the first call or if there is
 /// none. False if there is no room for the reserve.
 bool prepare();
+/// Puts the handler in front of one that the program has set since. It is cheap if there is none.
+void keep_handler();
 
 /// How often the wait has been in vain, in this process.
 std::uint32_t count();

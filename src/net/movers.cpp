@@ -1,6 +1,8 @@
 #include "net/movers.hpp"
 
+#include "memory/guarded.hpp"
 #include "memory/pages.hpp"
+#include "net/memory_shortage.hpp"
 #include "net/progress_thread.hpp"
 
 namespace landfall::net {
@@ -81,6 +83,8 @@ void Movers::run(LoopIndex loop, Mover& mover) {
     const auto events = network_.poller(loop).wait_for(is_apart ? std::chrono::milliseconds(100)
                                                                 : Poller::for_ever);
     if (mover.seat) mover.seat->review(clock());
+    const memory::GuardedTurn turn;
+    memory_shortage::keep_handler();
     lock();
     // The events are the poller's, and a reusage's own overwrite them.
     for (auto next = events.begin(); next != events.end() && !mover.is_replaced; ++next) {
@@ -166,7 +170,7 @@ void Movers::unlocked(absl::FunctionRef<void()> work) {
 }
 
 bool Movers::touch_pages(std::span<const iovec> memory, protocol::Access access) {
-  return memory::touch_pages(memory, access);
+  return slow_faults_.touch_pages(memory, access);
 }
 
 }  // namespace landfall::net

@@ -95,11 +95,9 @@ void stop(Engine& engine) { engine.sessions().begin_exit(/*closes=*/false); }
 /// False if the node cannot go on to close.
 bool begin_to_close(Core& core) {
   if (core.loop.is_own_thread()) {
-    // This thread is inside a turn, so it cannot wait for a confirmation.
-    core.loop.run_in_last_turn([](Engine& engine) {
-      engine.ledger().stop_reporting();
-      engine.sessions().begin_closing();
-    });
+    // This thread is inside a turn, so no other can take one.
+    core.loop.close_in_last_turn();
+    core.loop.run_in_last_turn([](Engine& engine) { engine.sessions().begin_closing(); });
     core.loop.run_in_last_turn([](Engine& engine) {
       engine.ledger().give_up_sends();
       engine.ledger().give_up_work();

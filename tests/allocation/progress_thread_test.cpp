@@ -74,6 +74,33 @@ TEST_F(ProgressThreadDeathTest, AShortageForAMomentCostsOnlyTimeUnderThePrograms
   EXPECT_EXIT(run_short_under_the_programs_own_handlers(), testing::ExitedWithCode(0), "");
 }
 
+/// The handler calls the one that it found, and is then taken away again.
+void run_short_under_a_later_handler() {
+  static std::atomic<int> calls = 0;
+  static std::atomic<std::new_handler> found = nullptr;
+  Nodes nodes(2);
+  found = std::set_new_handler([] {
+    if (++calls > 1) throw std::bad_alloc();
+    found.load()();
+  });
+  // A turn that is under way has looked already. The second of these is in a later one.
+  for (int turn = 0; turn < 2; ++turn) inspect(nodes[0]);
+  fail_allocations_on("lf-control");
+  const auto received = receive(nodes[1], 0, 1, tile_bytes);
+  const auto sent = send(nodes[0], 1, 1, pattern(tile_bytes));
+  eventually([] { return calls > 10; });
+  fail_allocations_on(nullptr);
+  if (!received.holds(tile_bytes) || !sent.wait().ok()) std::_Exit(1);
+  std::set_new_handler(found);
+  const int before = calls;
+  fail_allocation(0, [] { operator delete(operator new(1)); });
+  std::_Exit(calls == before ? 0 : 2);
+}
+
+TEST_F(ProgressThreadDeathTest, AShortageCostsOnlyTimeUnderANewHandlerThatIsSetAfterJoining) {
+  EXPECT_EXIT(run_short_under_a_later_handler(), testing::ExitedWithCode(0), "");
+}
+
 TEST(ShortOfMemory, ForAMomentOnAProgressThreadCostsOnlyTime) {
   Nodes nodes(2);
   for (const char* const thread : {"lf-control", "lf-mover", "lf-health"}) {

@@ -103,5 +103,30 @@ TEST(ExitWithZero, ClosesTheNodeAsQuickExitDoes) {
   });
 }
 
+class ExitInsideATurn : public testing::TestWithParam<bool> {};
+
+TEST_P(ExitInsideATurn, ClosesTheNodeToo) {
+  const bool is_at_once = GetParam();
+  Scenario job({.ranks = 3});
+  job.start_unjoined([&](const Options& options, ReadyQueue& pool) {
+    struct : ReadyQueue {
+      void push(Batch batch) noexcept override { batch.run_all(); }
+    } inside_push;
+    const Node node = Node::join(options, options.rank == 1U && !is_at_once ? inside_push : pool);
+    if (node.rank() == 1) {
+      node.receive(0, tag, {}, [](const Completion&) { call_exit(0); }, {.at_once = is_at_once});
+      job.linger("joined");
+    }
+    job.meet("joined", 3);
+    if (node.rank() == 0) {
+      EXPECT_THAT(send(node, 1, tag, {}).wait(), Succeeded());
+    }
+    EXPECT_THAT(receive(node, 1, tag, 0).wait(), FailedWith(ErrorCode::peer_left));
+    job.meet("told", 2);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(, ExitInsideATurn, testing::Bool());
+
 }  // namespace
 }  // namespace landfall::test

@@ -5,7 +5,6 @@ endif()
 
 landfall_test_suite(landfall_test_support landfall_sim)
 target_sources(known_issues_tests PRIVATE
-  ../allocation/failing_allocator.cpp
   ../bootstrap/host.cpp ../bootstrap/joining.cpp
   ../cluster/hung_file.cpp ../cluster/locked_address_space.cpp
   ../cluster/resources.cpp ../cluster/traffic.cpp

@@ -222,7 +222,6 @@ TEST_F(FaultHandlerDeathTest, OneThatIsPutBackOrResetGuardsAgain) {
     std::signal(SIGSEGV, std::signal(SIGSEGV, SIG_IGN));
     if (finds_a_bad_page()) std::fputs("put back, ", stderr);
     std::signal(SIGSEGV, SIG_DFL);
-    catch_faults_again();
     if (finds_a_bad_page()) std::fputs("reset", stderr);
     std::signal(SIGSEGV, std::signal(SIGSEGV, SIG_IGN));
     crash();

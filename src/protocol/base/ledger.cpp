@@ -309,6 +309,11 @@ void Ledger::deliver(EngineHost& host) {
   if (!ready_.empty()) host.deliver(std::move(ready_));
 }
 
+bool Ledger::abandon_delivery(EngineHost& host) {
+  if (is_in_a_job_at_once_ && !ready_.empty()) host.deliver(std::move(ready_));
+  return ready_.empty();
+}
+
 /// Whatever completed before one of them enters the ready queue first, which keeps each tag's
 /// order.
 void Ledger::run_jobs_at_once(EngineHost& host) {
@@ -316,7 +321,9 @@ void Ledger::run_jobs_at_once(EngineHost& host) {
     Batch earlier;
     for (Job* next = ready_.pop(); next != job; next = ready_.pop()) earlier.push(next);
     if (!earlier.empty()) host.deliver(std::move(earlier));
+    is_in_a_job_at_once_ = true;
     job->run();
+    is_in_a_job_at_once_ = false;
   }
   at_once_.clear();
 }

@@ -101,6 +101,9 @@ class Ledger {
   void set_observer(TransferObserver* observer) { observer_ = observer; }
   std::vector<std::shared_ptr<const OtherWaits>>& other_waits() { return other_waits_; }
   void deliver(EngineHost& host);
+  /// For a callback inside `deliver` that will never return. False if completions are left
+  /// unqueued.
+  bool abandon_delivery(EngineHost& host);
 
   /// The application's sends and receives, oldest first.
   [[nodiscard]] const AgeList& pending() const { return pending_; }
@@ -150,6 +153,7 @@ class Ledger {
   const std::shared_ptr<UnheardFailures> unheard_ = std::make_shared<UnheardFailures>();
   std::uint64_t drains_completed_ = 0;
   bool is_reporting_ = true;
+  bool is_in_a_job_at_once_ = false;
   std::uint64_t opened_ = 0;
   std::uint64_t open_count_ = 0;
   CauseRef unreported_;  ///< For the next drain to be posted.

@@ -2,8 +2,6 @@
 # T7: a read-only buffer fails both ends with invalid_argument. Beforehand, a library puts back the
 # SIGSEGV handler that it saved: with signal() after join, or with sigaction() from before join.
 # CONTROL=1: no library touches the handler.
-# Known issue: signal: receive 'invalid_argument'.*; before: receive ''
-# Rare: a tick may put the handler back first, as in 1 run of 20.
 source "$(dirname "$0")/lib.sh"
 build handlers
 seen="" failed=0
