@@ -7,8 +7,6 @@ namespace landfall::sim {
 /// The promise is 10 s. The rest is for real machines, whose threads wait for cores.
 inline constexpr Duration error_deadline = 8s;
 
-/// How long a rank may go on taking messages from a process that it has no news of.
-
 /// Right bytes, once, to the right receive, and every outcome explained.
 void check_delivery(const History& history, Verdict& verdict);
 /// The order of completions and of matching, and what a cancel takes with it.
@@ -21,6 +19,8 @@ void check_incarnations(const History& history, Verdict& verdict);
 void check_members(const History& history, Verdict& verdict);
 /// Long faults are reported in time, and short ones not at all.
 void check_timing(const History& history, Verdict& verdict);
+/// Messages move, or fail in time, while a bad link has a detour.
+void check_detours(const History& history, Verdict& verdict);
 /// Whether a rank that is in session with its process has revoked its channel.
 bool is_revoked(const History& history, const Record& record);
 /// Why a pending operation cannot be left waiting, or null.

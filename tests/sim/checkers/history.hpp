@@ -167,6 +167,8 @@ struct History {
   Rank size = 0;
   std::size_t max_revoked_channels = 0;  ///< The revocation that reaches it revokes them all.
   bool has_relays = false;               ///< Ranks have enough sockets to carry a detour.
+  /// Only completions show progress, and on a very slow link one message outlasts any deadline.
+  bool shows_progress = true;
   std::deque<Life> lives;  ///< The first process of each rank, in order, and then replacements.
   std::deque<Record> records;
   std::deque<Fault> faults;

@@ -29,6 +29,10 @@ std::vector<Reach::Span> Reach::without_detour_during(const Fault& fault) {
   return parts_of(fault, [&](const Era& era) { return !has_detour(era, fault.from, fault.to); });
 }
 
+std::vector<Reach::Span> Reach::with_detour_during(const Fault& fault) {
+  return parts_of(fault, [&](const Era& era) { return has_detour(era, fault.from, fault.to); });
+}
+
 bool Reach::is_only_a_dead_link(Rank one, Rank other, Span span) const {
   const auto is_something_else = [&](const Fault& fault) {
     const bool is_of_link = fault.kind == Fault::Kind::cut &&

@@ -21,6 +21,7 @@ class Reach {
   std::vector<Span> partitions_during(const Fault& cut);
   /// The parts of a link's fault in which no third rank could have carried a detour.
   std::vector<Span> without_detour_during(const Fault& fault);
+  std::vector<Span> with_detour_during(const Fault& fault);
   /// Whether a detour was there for the taking all that time: nothing happened in the whole job
   /// but cuts of this one link.
   [[nodiscard]] bool is_only_a_dead_link(Rank one, Rank other, Span span) const;

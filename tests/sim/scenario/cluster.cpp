@@ -36,6 +36,7 @@ Cluster::Cluster(World& world, Rank size, protocol::Config config, Habits habits
       latest_(size) {
   world_.max_events = std::max<std::uint64_t>(world_.max_events, 4000ULL * size * size);
   stage_.history.max_revoked_channels = config_.max_revoked_channels;
+  stage_.history.shows_progress = world.physics.bytes_per_second >= 100'000;
   stage_.history.has_relays =
       protocol::divide_sockets(config_, job_.roster()).max_relayed_sockets >=
       protocol::Router::fewest_for_a_pair;

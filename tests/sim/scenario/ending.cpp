@@ -141,8 +141,8 @@ Outcome conclude(Cluster& cluster, Idleness idleness) {
 
   stage.buffers.check_untouched();
   if (stage.verdict.violations.empty()) {
-    for (const auto check :
-         {check_delivery, check_order, check_sessions, check_incarnations, check_timing}) {
+    for (const auto check : {check_delivery, check_order, check_sessions, check_incarnations,
+                             check_timing, check_detours}) {
       check(stage.history, stage.verdict);
     }
   }

@@ -88,8 +88,7 @@ void schedule_flow_faults(Cluster& cluster, std::vector<Time>& moments) {
     });
   }
   if (random.one_in(4)) cut_readmissions(cluster);
-  // The history does not show the progress of a message that takes longer than any deadline.
-  if (world.physics.bytes_per_second >= 100'000)
+  if (cluster.stage().history.shows_progress)
     watch_for_stalls(cluster.stage(), std::make_unique<StallWatch>());
 }
 
