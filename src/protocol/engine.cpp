@@ -182,6 +182,13 @@ void Engine::handle_tile_trouble(const wire::Member& member, std::uint64_t sessi
     sessions_.tile_troubles().note_report(member.rank, trouble, why, now());
 }
 
+void Engine::handle_arrivals(const wire::Member& member, std::uint64_t session,
+                             const wire::Arrivals& arrivals, bool is_question) {
+  Peer* const peer = find(member);
+  if (peer == nullptr || peer->session != session || !peer->link || !peer->link->synced) return;
+  is_question ? links_.report_arrivals(*peer, arrivals) : links_.take_arrivals(*peer, arrivals);
+}
+
 void Engine::handle_loss_notice(const wire::Member& member, std::uint64_t session,
                                 const std::string& why) {
   if (Peer* const peer = find(member)) sessions_.handle_loss_notice(*peer, session, why);

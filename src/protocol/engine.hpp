@@ -109,6 +109,8 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   }
   void handle_tile_trouble(const wire::Member& member, std::uint64_t session,
                            const wire::TileTrouble& trouble, const std::string& why) override;
+  void handle_arrivals(const wire::Member& member, std::uint64_t session,
+                       const wire::Arrivals& arrivals, bool is_question) override;
   void handle_loss_notice(const wire::Member& member, std::uint64_t session,
                           const std::string& why) override;
   void handle_health_finished() override { health_finished_ = true; }

@@ -40,7 +40,7 @@ struct Link : Connection {
   bool ping_owed = false;
   bool awaits_pong = false;    ///< Any frame about the connection will do.
   bool got_bytes = false;      ///< Since the last tick.
-  bool has_advanced = false;   ///< The peer has more of a frame that is under way, likewise.
+  bool is_trickling = false;   ///< A frame is under way, and takes seconds to cross.
   bool is_stalled = false;     ///< It is worth trying a second connection.
   bool has_confirmed = false;  ///< Some message, which may be ahead of its acknowledgement.
   bool write_failed = false;
@@ -54,12 +54,15 @@ struct Link : Connection {
   Time waiting_since = never;     ///< For an answer of any kind, with none since.
   Time unreported_since = never;  ///< Since when this node has owed an acknowledgement.
   Time lane_held_since = never;   ///< By a posting thread that should have left it.
-  Time flowing_since = never;     ///< It has not stalled since.
   Time heard_at{};
-  std::uint64_t partial_bytes = 0;  ///< What the peer last had of a frame that is under way.
-  unsigned ticks_trickling = 0;     ///< In which that has grown, since the last whole frame.
-  unsigned ticks_receiving = 0;     ///< In a row, in which more of a frame came but not its end.
-  std::uint64_t marked_frame = 0;   ///< It was not yet written at `marked_at`, on the host's clock.
+  Duration first_round_trip{};  ///< In its handshake, with both ends' waits for a core.
+  // What the peer has said of this end's stream, in acknowledgements or by relay.
+  std::uint64_t partial_bytes = 0;  ///< Of the frame that is under way.
+  Time partial_since = never;
+  Time arriving_since = never;  ///< Whole frames, with no stall since.
+  Time asked_at{};
+  Time unmoved_until{};            ///< Nothing new had arrived by then.
+  std::uint64_t marked_frame = 0;  ///< It was not yet written at `marked_at`, on the host's clock.
   Time marked_at = never;
 
   std::size_t held_confirms = 0;
@@ -81,8 +84,7 @@ struct Peer : Flows {
   bool unadmitted = false;  ///< Its application has yet to readmit this node.
   bool has_left = false;    ///< It is known to have begun closing.
   bool is_watched = false;
-  bool is_out_of_view = false;   ///< A view has left it out, so `Sources::any()` does too.
-  bool had_fresh_start = false;  ///< Its stall has been excused, with no acknowledgement since.
+  bool is_out_of_view = false;  ///< A view has left it out, so `Sources::any()` does too.
   bool has_synced = false;  ///< On some connection. An answer that it never got is no admission.
   bool awaits_farewell = false;  ///< From this closing node, even with nothing else to say.
   std::uint32_t revocations_told = 0;

@@ -37,6 +37,9 @@ struct Notice {
     no_caller,     ///< The answer, which is sent only if none is.
     tile_trouble,  ///< Its peer keeps failing to pull from it. A `TileTrouble` and a reason follow.
     abort,         ///< The job is aborted, with the status in `session`.
+    any_arrivals,  ///< Its peer hears it, but gets no acknowledgement. An `Arrivals` follows.
+    arrivals,      ///< The answer, with that filled in.
+    detour,  ///< Its peer has moved to the relay in `session`. Any text says that it was padded.
   };
 
   std::uint64_t from_life = 0;
@@ -56,6 +59,14 @@ struct TileTrouble {
   std::uint32_t attempt_age_ms = 0;  ///< The last attempt that failed.
 };
 
+/// How much of the asker's stream has come, for when acknowledgements wait behind records.
+struct Arrivals {
+  std::uint64_t asked_ns = 0;  ///< On the asker's clock.
+  std::uint64_t frames = 0;
+  std::uint64_t partial_bytes = 0;  ///< Of the next frame.
+};
+
+static_assert(Packed<Arrivals> && sizeof(Arrivals) == 24);
 static_assert(Packed<TileTrouble> && sizeof(TileTrouble) == 8);
 static_assert(Packed<Heartbeat> && sizeof(Heartbeat) == 40);
 static_assert(Packed<Notice> && sizeof(Notice) == 40);

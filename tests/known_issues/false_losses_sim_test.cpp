@@ -12,19 +12,6 @@ using test::KnownIssue;
 /// The simulator's own rule, and the text of `Script::losses`.
 constexpr const char* a_loss = "healthy_pair|[0-9] lost [0-9]+ at";
 
-TEST(FalseLoss, NotFromAShortCutOfARankThatRunsInShortTurns) {
-  sweep(0ms, 700ms, 100ms, [](Duration offset) {
-    const KnownIssue issue(a_loss);
-    Script script({});
-    script.starve(1, 800ms, 20s);
-    script.run_for(3s + offset);
-    script.cut_both_ways(0, 1, hiccup);
-    script.transfer(0, 1, tile_bytes);
-    script.run_for(20s);
-    EXPECT_THAT(script.losses(), IsEmpty());
-  });
-}
-
 /// Rank 0 has few sockets, and trades a record with each of 129 hosts that are short of CPU.
 TEST(FalseLoss, NotWithFewSocketsAmongManyHostsAndALimitOnCalls) {
   const KnownIssue issue(a_loss);
@@ -43,15 +30,6 @@ TEST(FalseLoss, NotWithFewSocketsAmongManyHostsAndALimitOnCalls) {
   EXPECT_THAT(script.losses(), IsEmpty());
 }
 
-/// Their sockets hold 300 bytes, and a rank waits over 0.5 s for each turn.
-TEST(FalseLoss, NotWhenASlowRanksAcknowledgementsWaitBehindItsRecords) {
-  const KnownIssue issue("healthy_pair: ");
-  for (const std::uint64_t seed : {3815, 12143}) {
-    for (const Violation& violation : run_schedule(seed).violations)
-      ADD_FAILURE() << violation.rule << ": " << violation.text << ", in seed " << seed;
-  }
-}
-
 TEST(FalseLoss, NotBehindAQueueOfThreeSeconds) {
   const KnownIssue issue(a_loss);
   Script script({});
@@ -60,50 +38,6 @@ TEST(FalseLoss, NotBehindAQueueOfThreeSeconds) {
   script.run_for(60s);
   EXPECT_THAT(script.losses(), IsEmpty());
   script.network().machine(0).delay = {};
-}
-
-/// That timeout allows a round trip of 10 s.
-TEST(FalseLoss, NotOnARoundTripOfOverEightSecondsWithALongTimeout) {
-  const KnownIssue issue(a_loss);
-  Script script({.config = {.peer_timeout = 30s}});
-  script.network().machine(0).delay = 8400ms;
-  script.run_for(20s);
-  script.transfer(0, 1);
-  script.run_for(100s);
-  EXPECT_THAT(script.losses(), IsEmpty());
-  script.network().machine(0).delay = {};
-}
-
-TEST(FalseLoss, NotFromAShortCutOfARankWithATurnEveryFewTenthsOfASecond) {
-  sweep(200ms, 400ms, 10ms, [](Duration gap) {
-    for (const Rank slow : {0, 1}) {
-      const KnownIssue issue(a_loss);
-      Script script({.physics = {.latency = 2ms, .socket_bytes = 300}});
-      script.starve(slow, gap, 30s);
-      script.transfer(0, 1, 4000);
-      script.transfer(1, 0, 4000);
-      script.run_for(2s);
-      script.reject(0, 1, hiccup);
-      script.run_for(30s);
-      EXPECT_THAT(script.losses(), IsEmpty());
-    }
-  });
-}
-
-TEST(FalseLoss, NotFromResetsOfARankWithATurnEveryHalfSecond) {
-  sweep(2s, 4s, 500ms, [](Duration between) {
-    const KnownIssue issue(a_loss);
-    Script script({.physics = {.socket_bytes = 300}});
-    script.starve(1, 550ms, 30s);
-    script.transfer(0, 1, 4000);
-    script.transfer(1, 0, 4000);
-    for (int times = 0; times < 6; ++times) {
-      script.run_for(between);
-      script.reset_connections(0);
-    }
-    script.run_for(20s);
-    EXPECT_THAT(script.losses(), IsEmpty());
-  });
 }
 
 TEST(FalseLoss, NoTileToSelfFailsFromResetsOfARankWithATurnEveryHalfSecond) {
@@ -125,15 +59,6 @@ TEST(HeavyFalseLoss, NotBehindAProxyWithFewSocketsAmongManyBusyHosts) {
   const KnownIssue issue("healthy_pair|error_deadline|settles");
   for (const Violation& violation : run_schedule(7'000'094, nullptr, Scale::large).violations)
     ADD_FAILURE() << violation.rule << ": " << violation.text;
-}
-
-/// These have not been traced.
-TEST(FalseLoss, NotInFreshSchedules) {
-  const test::KnownIssue issue("healthy_pair: ");
-  for (const std::uint64_t seed : {41'034'944, 41'048'076, 41'057'344}) {
-    for (const Violation& violation : run_schedule(seed).violations)
-      ADD_FAILURE() << violation.rule << ": " << violation.text << ", in seed " << seed;
-  }
 }
 
 }  // namespace

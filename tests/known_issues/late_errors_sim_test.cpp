@@ -38,28 +38,6 @@ TEST(LateError, NotWithLastingNoiseOnASlowLink) {
   });
 }
 
-TEST(LateError, NotWhenAPeerOnANoisyPathPausesTwice) {
-  sweep(2ms, 16ms, 2ms, [](Duration between) {
-    const KnownIssue issue(late);
-    Script script({.config = {.eager_bytes = 0}, .physics = {.latency = 500us}, .warm_up = 0s});
-    script.pause(1, 4600ms);
-    script.add_noise(0, 1, outage, spared_by_noise.back());
-    script.add_noise(1, 0, outage, spared_by_noise.back());
-    const Record& send = script.send(0, 1, 300);
-    script.run_for(4600ms + between);
-    script.pause(1, outage);
-    script.run_for(10s - 4600ms - between);
-    EXPECT_TRUE(send.done) << "it is pending after 10 s";
-  });
-}
-
-/// This error takes 8.2 s, where the rule allows 8.
-TEST(LateError, NotWhenAPathSwallowsDataInSeveralWays) {
-  const KnownIssue issue(late);
-  for (const Violation& violation : run_schedule(17678).violations)
-    ADD_FAILURE() << violation.rule << ": " << violation.text;
-}
-
 TEST(LateError, NotForAReadmitWhoseReplacementJoinsLateBehindABadLink) {
   const KnownIssue issue(late);
   Script script({.size = 3, .config = no_relays});

@@ -10,10 +10,11 @@ namespace {
 constexpr Time start = Time() + 1h;
 constexpr Duration hiccup = 5600ms;
 
-/// An attempt that began and failed these times after `start`.
+/// An attempt that began and failed these times after `start`. The bytes have been owed for so long
+/// that their time is up when the hiccup ends.
 bool fail(StallTimer& timer, Duration began, Duration failed) {
   timer.note_fault({start + failed, start + began}, start + failed);
-  return timer.review(start + failed, never, Config(), start - 1s);
+  return timer.review(start + failed, never, Config(), start - 1900ms);
 }
 
 TEST(StallTimer, TheLongestHiccupFollowsTheTimeout) {
@@ -53,6 +54,28 @@ TEST(StallTimer, TroubleStartsItOnceAndCountsNoFault) {
   EXPECT_FALSE(fail(timer, hiccup, hiccup));
   EXPECT_FALSE(fail(timer, hiccup, hiccup));
   EXPECT_TRUE(fail(timer, hiccup, hiccup));
+}
+
+StallTimer failing_until(Duration last) {
+  StallTimer timer;
+  for (const Duration time : {Duration{}, Duration(1s), last})
+    timer.note_fault(Fault::at(start + time), start + time);
+  return timer;
+}
+
+TEST(StallTimer, SlowStepsOfARepairHoldTheVerdictUntilNineSeconds) {
+  StallTimer timer = failing_until(5200ms);
+  for (const Duration time : {6s, 7s, 8s}) timer.note_step(start + time, 1s, Config());
+  EXPECT_FALSE(timer.review(start + 8900ms, never, Config()));
+  EXPECT_TRUE(timer.review(start + 9s, never, Config()));
+}
+
+/// No operation involved the peer when its verdict was due, and the pair then waited for a socket.
+TEST(StallTimer, FaultsFromBeforeALongWaitNoLongerCount) {
+  StallTimer timer = failing_until(10s);
+  EXPECT_TRUE(timer.review(start + 11s, never, Config()));
+  EXPECT_FALSE(timer.review(start + 15s, never, Config()));
+  EXPECT_FALSE(timer.outlasts_the_default(start + 15s, Config()));
 }
 
 TEST(StallTimer, ProgressClearsIt) {

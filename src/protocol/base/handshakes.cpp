@@ -129,6 +129,11 @@ void Handshakes::note_step(Pending& pending) {
   // The challenge can come before the knock has gone, so both steps may show at once.
   if (pending.handshake.stage() != Stage::challenge)
     pending.is_waiting = pending.first != 0 || pending.may_overtake;
+  restart_wait(pending);
+}
+
+void Handshakes::restart_wait(Pending& pending) {
+  owner_.handle_dial_step(pending.handshake.sent().greeting, clock_.awake() - pending.began.awake);
   pending.began = clock_.now();
 }
 
@@ -165,8 +170,11 @@ void Handshakes::advance_passage(Pending& pending, bool readable) {
          failure_of_relay(passage.sent().greeting,
                           {Kind::broken, std::move(why), {clock_.awake(), pending.began.awake}}));
   };
+  const Stage stage = passage.stage();
   int error = readable ? read(connection, passage) : 0;
   if (passage.stage() == Stage::failed) return give_up(passage.problem());
+  // The time to connect is for one round trip, and the relay takes three.
+  if (stage == Stage::challenge && passage.stage() == Stage::greeting) restart_wait(pending);
   if (passage.finished() && passage.received().greeting.verdict == wire::Verdict::accepted) {
     pending.passage.reset();
     return advance_handshake(pending, false);
@@ -352,7 +360,8 @@ Handshakes::Attempt Handshakes::attempt_of(const Pending& pending) const {
           pending.was_dialled,
           pending.is_connected,
           clock_.awake() - pending.began.awake,
-          pending.connection.token()};
+          pending.connection.token(),
+          pending.is_waiting};
 }
 
 std::size_t Handshakes::count(Choice choice) const {

@@ -69,6 +69,8 @@ class Handshakes {
     virtual void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) = 0;
     /// A dial is slow. If it is worth a second socket, call `dial` again with `first`.
     virtual void dial_rival(const wire::Greeting& mine, Token first, bool is_connected) = 0;
+    /// A dial has connected or has its challenge, and that step `took` so long.
+    virtual void handle_dial_step(const wire::Greeting& /*mine*/, Duration /*took*/) {}
     /// A rival has had no challenge. If the peer has sent all, call `handle_challenge_lost`.
     virtual void ask_about_call(const wire::Greeting& /*mine*/, Token /*rival*/) {}
 
@@ -85,6 +87,7 @@ class Handshakes {
     bool is_connected;
     Duration age;  ///< Since it last got further.
     Token token;
+    bool is_waiting;  ///< It holds its greeting back, to see whether it has overtaken.
   };
   using Choice = absl::FunctionRef<bool(const Attempt&)>;
 
@@ -180,6 +183,7 @@ class Handshakes {
   [[nodiscard]] bool has_slow_caller() const;
   Pending* find(Token token);
   void note_step(Pending& pending);
+  void restart_wait(Pending& pending);
   void note_delay(Duration delay);
   [[nodiscard]] bool must_wait(const Pending& pending) const;
   void drop_rival(Pending& pending);

@@ -22,6 +22,7 @@ class Bulk {
   Supplier& supplier() { return supplier_; }
 
   void set_suspected(Rank peer, bool is_suspected) { judge_.set_suspected(peer, is_suspected); }
+  void note_held_up(Rank peer, Duration age) { judge_.note_held_up(peer, age); }
 
   /// Only on the loop that the socket reports to.
   void handle_socket(Token token, bool readable, bool writable) {

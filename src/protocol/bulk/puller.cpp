@@ -207,6 +207,7 @@ void Puller::take_chunk(PullStream& stream, Time now) {
   Chunk& chunk = stream.chunks.front();
   auto& pull = static_cast<Pull&>(*chunk.transfer);
   Source& source = *stream.source;
+  source.owed_since = never;
   window_.arrive(chunk.flight, now);
   if (stream.peer != config_.rank) {
     // Streams that were all opened under load, as after a link has failed, take the queue for the
@@ -225,6 +226,7 @@ void Puller::take_chunk(PullStream& stream, Time now) {
 
   if (has_delivered(chunk)) {
     source.stall.note_progress();
+    judge_.note_chunk(source.rank);
     source.repair.note_arrival();
     source.missing_bytes -= chunk.size;
     pull.missing_bytes -= chunk.size;

@@ -40,6 +40,7 @@ class Puller {
   /// `fault`.
   void handle_dial_fault(Rank peer, Fault fault, Time reported_at, const std::string& why,
                          bool has_ended = true);
+  void handle_dial_step(Rank peer, Duration took);
   /// A dial ended through no fault of the path: the peer is busy, or this node lacks a socket.
   void handle_dial_deferred(Rank peer);
   /// False if the token is not one of its streams.
@@ -129,6 +130,7 @@ class Puller {
     Urgency urgency{};                    ///< Of its most urgent pull.
     std::uint64_t wanting_since = 0;      ///< Breaks ties. 0 while it has nothing to grant.
     StallTimer stall;
+    Time owed_since = never;  ///< It has been wanted since, and no chunk has come.
     RepairLimit repair;
     /// Until a checksum fails. The cause may be receives that overlap, and would then recur.
     bool trusts_buffers = true;

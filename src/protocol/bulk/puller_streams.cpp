@@ -209,6 +209,10 @@ void Puller::handle_dial_fault(Rank peer, Fault fault, Time reported_at, const s
   if (took > config_.pace()) open_streams(source);
 }
 
+void Puller::handle_dial_step(Rank peer, Duration took) {
+  if (sources_.contains(peer)) source_of(peer).stall.note_step(judge_.now(), took, config_);
+}
+
 void Puller::handle_dial_deferred(Rank peer) {
   Source& source = end_dial(peer);
   if (!source.is_retrying) note_put_off(source);
@@ -442,9 +446,10 @@ void Puller::examine(Source& source) {
     host_.tell_engine([rank = source.rank](BulkClient& engine) { engine.note_bulk_moved(rank); });
   }
   if (source.by_age.empty() && source.share.outstanding_bytes == 0) source.stall = {};
-  if (const Transfer* const held_up = source.any_transfer()) {
-    judge_.review(*held_up, source.stall, source.explanation);
-  }
+  const Transfer* const held_up = source.any_transfer();
+  source.owed_since = held_up != nullptr ? std::min(source.owed_since, judge_.now()) : never;
+  if (held_up != nullptr)
+    judge_.review(*held_up, source.stall, source.owed_since, source.explanation);
   const auto is_silent = [](const PullStream* stream) {
     return !stream->chunks.empty() && stream->quiet_ticks >= ticks_of_silence;
   };

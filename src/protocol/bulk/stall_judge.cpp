@@ -30,6 +30,9 @@ void StallJudge::set_suspected(Rank peer, bool is_suspected) {
 void StallJudge::note_fault(Rank peer, StallTimer& timer, const Fault& fault,
                             std::string_view why) {
   timer.note_fault(fault, now());
+  const auto held_up = held_up_.extract(peer);
+  if (held_up && timer.started_at() <= held_up.mapped().until + 5 * config_.pace())
+    timer.note_fault({held_up.mapped().since, {}, 0}, now());
   if (timer.faults() < StallTimer::fewest_faults || peer == config_.rank) return;
   const auto ms_since = [this](Time time) {
     return static_cast<std::uint32_t>(std::max(now() - time, Duration::zero()) / 1ms);
@@ -40,10 +43,11 @@ void StallJudge::note_fault(Rank peer, StallTimer& timer, const Fault& fault,
   });
 }
 
-void StallJudge::review(const Transfer& transfer, StallTimer& timer, std::string_view last_fault) {
+void StallJudge::review(const Transfer& transfer, StallTimer& timer, Time owed_since,
+                        std::string_view last_fault) {
   const auto suspect = suspects_.find(transfer.peer);
-  const bool is_due =
-      timer.review(now(), suspect == suspects_.end() ? never : suspect->second, config_);
+  const bool is_due = timer.review(now(), suspect == suspects_.end() ? never : suspect->second,
+                                   config_, owed_since);
   if (!is_due && !timer.outlasts_the_default(now(), config_)) return;
   std::string why = describe_tile_stall(now() - timer.started_at(), last_fault);
   // The operation lives until a later notice releases it. If it has been decided meanwhile, its

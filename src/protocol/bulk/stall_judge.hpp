@@ -21,18 +21,29 @@ class StallJudge {
   /// A clock that leaves out most of this process's own pauses.
   [[nodiscard]] Time now() const;
   void handle_tick();
+  /// The peer's announcements have been held up until now. If its tiles fail as soon as they are
+  /// pulled, that is still the same trouble, and its clock runs on.
+  void note_held_up(Rank peer, Duration age) { held_up_[peer] = {now() - age, now()}; }
+  void note_chunk(Rank peer) { held_up_.erase(peer); }
   /// The sender hears of it too, once attempts keep failing.
   void note_fault(Rank peer, StallTimer& timer, const Fault& fault, std::string_view why);
   /// For each tick in which `transfer` waits.
-  void review(const Transfer& transfer, StallTimer& timer, std::string_view last_fault);
+  void review(const Transfer& transfer, StallTimer& timer, Time owed_since,
+              std::string_view last_fault);
   void set_suspected(Rank peer, bool is_suspected);
   [[nodiscard]] bool is_suspected(Rank peer) const { return suspects_.contains(peer); }
 
  private:
+  struct Span {
+    Time since;
+    Time until;
+  };
+
   const Config& config_;
   BulkHost& host_;
   Time ticked_at_;  ///< On the host's clock.
   Time last_tick_{};
+  std::map<Rank, Span> held_up_;
   std::map<Rank, Time> suspects_;  ///< With when each fell silent.
 };
 

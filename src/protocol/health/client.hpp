@@ -40,6 +40,8 @@ class HealthClient {
   virtual void handle_revocation(const Revocation& revocation) = 0;
   virtual void handle_tile_trouble(const wire::Member& member, std::uint64_t session,
                                    const wire::TileTrouble& trouble, const std::string& why) = 0;
+  virtual void handle_arrivals(const wire::Member& member, std::uint64_t session,
+                               const wire::Arrivals& arrivals, bool is_question) = 0;
   virtual void handle_loss_notice(const wire::Member& member, std::uint64_t session,
                                   const std::string& why) = 0;
 

@@ -58,6 +58,9 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   void ask_for_call(Rank peer, Token dial) override {
     send_notice(peer, wire::Notice::Kind::call_back, dial);
   }
+  void tell_of_detour(Rank peer, Rank relay, bool is_padded) override {
+    send_notice(peer, wire::Notice::Kind::detour, relay, is_padded ? "padded" : "");
+  }
   /// A connection or a dial to the peer is not getting through, so it may need another route.
   void note_trouble(Rank peer) { router_.note_trouble(peer); }
   /// This rank pulls tiles from the peer, so its other addresses are worth a trial.
@@ -80,6 +83,9 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   /// Likewise.
   void report_tile_trouble(const wire::Member& member, std::uint64_t session,
                            const wire::TileTrouble& trouble, std::string_view why);
+  /// Sends a question about the peer's end of a session, or the answer to one.
+  void send_arrivals(const wire::Member& member, std::uint64_t session, wire::Notice::Kind kind,
+                     const wire::Arrivals& arrivals);
   /// Asks the peer, by relay, whether a call that has had no challenge may still be waiting there.
   void ask_about_call(Rank rank, Token call);
   /// Answers that it is not.

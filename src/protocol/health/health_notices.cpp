@@ -48,6 +48,12 @@ void Health::report_tile_trouble(const wire::Member& member, std::uint64_t sessi
   send_notice(member.rank, wire::Notice::Kind::tile_trouble, session, text);
 }
 
+void Health::send_arrivals(const wire::Member& member, std::uint64_t session,
+                           wire::Notice::Kind kind, const wire::Arrivals& arrivals) {
+  if (roster_.is_current(member.rank, member.life))
+    send_notice(member.rank, kind, session, text_of(arrivals));
+}
+
 void Health::ask_about_call(Rank rank, Token call) {
   send_notice(rank, wire::Notice::Kind::any_caller, call);
   // No question would reach a peer that only the data path shows to be running.
@@ -87,6 +93,8 @@ void Health::handle_notice(const wire::Notice& notice, std::string_view why) {
   using Kind = wire::Notice::Kind;
   if (notice.kind == Kind::abort) return abort(static_cast<int>(notice.session));
   if (notice.kind == Kind::call_back) return router_.call_back(notice.from, notice.session);
+  if (notice.kind == Kind::detour)
+    return router_.pathfinder().follow(notice.from, notice.session, !why.empty());
   if (notice.kind == Kind::any_caller) {
     // Accepting now could close the very connection that is being read.
     questions_.emplace(notice.from, notice.session);
@@ -105,6 +113,14 @@ void Health::handle_notice(const wire::Notice& notice, std::string_view why) {
          why = std::string(why.substr(sizeof *trouble))](HealthClient& engine) {
           engine.handle_tile_trouble(member, session, trouble, why);
         });
+  }
+  if (notice.kind == Kind::any_arrivals || notice.kind == Kind::arrivals) {
+    const auto arrivals = value_in<wire::Arrivals>(why);
+    if (!arrivals) return;
+    return host_.tell_engine([member = roster_[notice.from], notice,
+                              arrivals = *arrivals](HealthClient& engine) {
+      engine.handle_arrivals(member, notice.session, arrivals, notice.kind == Kind::any_arrivals);
+    });
   }
   if (notice.kind == Kind::stall) {
     // Reports begin when the default timeout has run out.

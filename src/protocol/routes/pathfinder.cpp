@@ -225,6 +225,9 @@ void Pathfinder::settle(Rank peer, Path& path, Route route) {
   if (route == old) return;
   if (route.is_direct()) path.returned_at = now;
   driver_.change_route(peer, route, has_died && path.relapses == 0);
+  if (route.kind == Route::Kind::detour)
+    driver_.tell_of_detour(peer, route.is_chain ? roster_.size() : route.relay.rank,
+                           path.is_padded);
 }
 
 void Pathfinder::schedule(Path& path, Duration delay) {
@@ -235,6 +238,21 @@ void Pathfinder::schedule(Path& path, Duration delay) {
 /// Each return to a link that then fails again stalls the traffic, so they get rarer.
 Duration Pathfinder::time_between_direct_trials(const Path& path) const {
   return 20 * config_.pace() * (1 << std::min(path.relapses, 4U));
+}
+
+/// Records take whichever connection either end has dialled, but each end dials for its own tiles.
+/// They would wait for a second search, which can be far less lucky than the first.
+void Pathfinder::follow(Rank peer, std::uint64_t relay, bool is_padded) {
+  Path& path = paths_[peer];
+  if (!path.route.is_direct() && !path.search) return;
+  const auto is_it = [=](Rank rank) {
+    return rank == relay ? Detours::Promise::hinted : Detours::Promise::tried;
+  };
+  const std::optional<Route> route =
+      relay < roster_.size() ? detours_.best_to(peer, is_it) : detours_.chain_to(peer);
+  if (!route) return;
+  path.is_padded = path.is_padded || is_padded;
+  settle(peer, path, *route);
 }
 
 }  // namespace landfall::protocol

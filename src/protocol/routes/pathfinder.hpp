@@ -36,6 +36,8 @@ class Pathfinder {
     virtual void end_trials(Rank peer, bool keeps_direct) = 0;
     /// It `is_news` unless this link was reported as dead not long ago.
     virtual void change_route(Rank peer, const Route& route, bool is_news) = 0;
+    /// Has the peer's pathfinder hear of it by `follow`.
+    virtual void tell_of_detour(Rank peer, Rank relay, bool is_padded) = 0;
 
    protected:
     ~Driver() = default;
@@ -55,6 +57,8 @@ class Pathfinder {
   /// The peer's own trial has come through `relay` or to another address, so the link may be dead
   /// from here too.
   void note_peers_search(Rank peer, std::optional<Rank> relay, bool is_padded);
+  /// The peer's traffic has moved to `relay`, or to a chain if that is beyond the last rank.
+  void follow(Rank peer, std::uint64_t relay, bool is_padded);
   void note_traffic(Rank peer);
   void note_passed(const Trial& trial, Duration took);
   /// The peer's address has answered a trial with "not now". Unless the trouble is of large

@@ -19,6 +19,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
    public:
     /// Has the peer's router hear of it by `call_back`.
     virtual void ask_for_call(Rank peer, Token dial) = 0;
+    virtual void tell_of_detour(Rank peer, Rank relay, bool is_padded) = 0;
     /// A connection that this rank has made for a peer, which is the caller on it from now on.
     virtual void take_call(Caller caller) = 0;
 
@@ -83,6 +84,9 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   bool start_trial(const Pathfinder::Trial& trial) override;
   [[nodiscard]] bool may_be_busy(Rank peer) const override;
   void end_trials(Rank peer, bool keeps_direct) override;
+  void tell_of_detour(Rank peer, Rank relay, bool is_padded) override {
+    listener_.tell_of_detour(peer, relay, is_padded);
+  }
   void change_route(Rank peer, const Route& route, bool is_news) override;
 
   // Stripes::Driver.

@@ -41,6 +41,11 @@ void Connector::redial_control(Rank rank) {
   if (contacts_[rank].state == Contact::State::idle && handshakes_.may_add_load()) enqueue(rank);
 }
 
+/// Once the greeting has gone, the peer gives up the old connection, and would be left with none.
+void Connector::withdraw_redial(Rank rank) {
+  if (!has_greeted(rank)) abandon(rank, Purpose::control);
+}
+
 void Connector::redial_bulk(Rank rank, Duration silence) {
   if (handshakes_.may_add_load()) {
     bulk_queue_.emplace_front(rank, std::clamp<Duration::rep>(silence / wire::retry_unit, 1, 255));
@@ -133,14 +138,16 @@ void Connector::hang_up_on_everyone() {
   bulk_queue_.clear();
 }
 
-bool Connector::insist_on_own_dial(Rank rank) {
-  Contact& contact = contacts_[rank];
+bool Connector::has_greeted(Rank rank) const {
   const auto awaits_answer = [&](const Attempt& attempt) {
     return attempt.was_dialled && attempt.rank == rank && attempt.purpose == Purpose::control &&
-           attempt.stage == wire::Handshake::Stage::greeting;
+           attempt.stage == wire::Handshake::Stage::greeting && !attempt.is_waiting;
   };
-  return contact.state == Contact::State::dialling && handshakes_.count(awaits_answer) > 0 &&
-         !std::exchange(contact.was_insisted_on, true);
+  return contacts_[rank].state == Contact::State::dialling && handshakes_.count(awaits_answer) > 0;
+}
+
+bool Connector::insist_on_own_dial(Rank rank) {
+  return has_greeted(rank) && !std::exchange(contacts_[rank].was_insisted_on, true);
 }
 
 std::uint32_t Connector::excess_sockets() const {

@@ -31,6 +31,7 @@ class Connector final : Handshakes::Owner {
     virtual wire::Letter answer(const wire::Greeting& greeting) = 0;
     virtual void handle_greeted(Greeted greeted) = 0;
     virtual void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) = 0;
+    virtual void handle_dial_step(const wire::Greeting& mine, Duration took) = 0;
 
     /// Empty if the reason for the dial has passed while it waited.
     virtual std::optional<Call> prepare_dial(Rank rank, wire::Purpose purpose) = 0;
@@ -45,9 +46,13 @@ class Connector final : Handshakes::Owner {
 
   /// Does nothing if one is under way.
   void dial_control(Rank rank);
+  [[nodiscard]] bool is_in_line(Rank rank) const {
+    return contacts_[rank].state == Contact::State::queued;
+  }
   void dial_bulk(Rank rank) { bulk_queue_.emplace_back(rank, 0); }
   /// For a connection that has stalled. They may decline, if hosts are busy.
   void redial_control(Rank rank);
+  void withdraw_redial(Rank rank);
   void redial_bulk(Rank rank, Duration silence);
   [[nodiscard]] Duration stretch(Duration patience) const { return handshakes_.stretch(patience); }
   [[nodiscard]] Duration slowness() const { return handshakes_.slowness(); }
@@ -108,9 +113,13 @@ class Connector final : Handshakes::Owner {
   wire::Letter answer(const wire::Greeting& greeting) override { return client_.answer(greeting); }
   void handle_greeted(Greeted greeted) override;
   void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) override;
+  void handle_dial_step(const wire::Greeting& mine, Duration took) override {
+    client_.handle_dial_step(mine, took);
+  }
   void dial_rival(const wire::Greeting& mine, Token first, bool is_connected) override;
   void ask_about_call(const wire::Greeting& mine, Token rival) override;
 
+  [[nodiscard]] bool has_greeted(Rank rank) const;
   [[nodiscard]] bool is_to_suspect(const Handshakes::Attempt& attempt) const;
   void note_step() { stepped_at_.store(host_.clock(), std::memory_order_relaxed); }
   void note_shortage(const DialFailure& failure);

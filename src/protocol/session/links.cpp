@@ -98,6 +98,8 @@ void Links::drop(Peer& peer) {
   mark_dirty(peer);
   if (!peer.link) return;
   recall(peer);
+  // A record that takes seconds to cross may be hit every time. Chunks get across in small steps.
+  if (peer.link->is_trickling) peer.out.pulls_large = true;
   by_token_.erase(peer.link->token());
   peer.link->linked.unlink();
   peer.link->active.unlink();
@@ -275,7 +277,7 @@ void Links::flush(Peer& peer) {
   if (error == 0 && (!link.holds_output() || link.held_until != never)) {
     bool hold = may_hold_confirms(peer);
     if (!std::exchange(link.sync_sent, true)) {
-      writer.add(link_frame(peer, FrameType::sync));
+      writer.add(sync_frame(peer));
     }
     const std::uint64_t sent_before = peer.stream.sent;
     if (link.synced && !link.retiring) write_stream(peer, writer);

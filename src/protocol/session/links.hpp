@@ -7,6 +7,7 @@
 
 #include "protocol/node_context.hpp"
 #include "protocol/session/long_turn.hpp"
+#include "wire/health.hpp"
 
 namespace landfall::protocol {
 
@@ -73,6 +74,9 @@ class Links {
   void handle_tick();
   /// A connection or a dial has failed. If that keeps happening, the peer is given up.
   void note_fault(Peer& peer, const Fault& fault, std::string_view why);
+  // A question by relay about what has arrived, and its answer. Both need a synced connection.
+  void report_arrivals(const Peer& peer, const wire::Arrivals& question);
+  void take_arrivals(Peer& peer, const wire::Arrivals& answer);
   /// Gives back connections that are idle or, when sockets are short, least recently used.
   void retire_spare_links();
   void retire(Peer& peer);
@@ -109,9 +113,15 @@ class Links {
 
   void mark_retiring(Link& link);
   /// Whether an unacknowledged message is in flight, earlier in the stream than `sequence`.
-  static bool has_message_before(const Peer& peer, std::uint64_t sequence);
+  static bool has_message_before(const Peer& peer, std::uint64_t sequence,
+                                 bool with_payload = false);
   void note_confirm(Peer& peer, std::uint64_t id);
   [[nodiscard]] bool is_progress_up_to(const Peer& peer, std::uint64_t acknowledged) const;
+  wire::Frame sync_frame(Peer& peer) const;
+  void note_held_up(const Peer& peer, const wire::Frame& sync);
+  void ask_for_arrivals(Peer& peer);
+  void send_arrivals(const Peer& peer, wire::Notice::Kind kind, const wire::Arrivals& arrivals);
+  void note_arrivals(Peer& peer, std::uint64_t frames, std::uint64_t partial_bytes);
   static void note_answer(Peer& peer);
   void note_progress(Peer& peer);
   void acknowledge_in_time(Peer& peer);

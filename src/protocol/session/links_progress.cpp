@@ -1,5 +1,6 @@
 // Judges whether each control connection delivers, by the peer's word, and replaces those that do
 // not.
+#include "protocol/bulk/bulk.hpp"
 #include "protocol/health/health.hpp"
 #include "protocol/session/connector.hpp"
 #include "protocol/session/links.hpp"
@@ -9,7 +10,8 @@
 namespace landfall::protocol {
 namespace {
 
-constexpr unsigned ticks_that_show_a_slow_link = 5;
+/// Even the smallest frames then fill an Ethernet packet.
+constexpr std::uint64_t frames_in_a_large_packet = 32;
 
 /// Starts the timer if `holds`, and otherwise stops it. Returns how long it has run.
 Duration time_held(Time& since, bool holds, Time now) {
@@ -23,13 +25,10 @@ void Links::break_link(Peer& peer, const std::string& why) {
   const bool was_ending = peer.link->bye_received;
   const bool was_synced = peer.link->synced;
   const Time attached_at = peer.link->attached_at;
-  const bool was_trickling = peer.link->ticks_trickling >= ticks_that_show_a_slow_link;
   // A posting thread in the lane may hold the socket's lock.
   const bool was_unprovoked = !peer.lane.was_used() && peer.link->socket().was_break_unprovoked();
   drop(peer);
   if (was_ending) return;
-  // A record that takes seconds to cross may be hit every time. Chunks get across in small steps.
-  if (was_trickling) peer.out.pulls_large = true;
   if (was_synced) {
     context_.tell_health([member = peer.member, was_unprovoked](Health& health) {
       health.note_broken(member, was_unprovoked);
@@ -71,7 +70,6 @@ void Links::handle_tick() {
 void Links::acknowledge_in_time(Peer& peer) {
   // A frame may take seconds to cross, and only this end can say that it is moving.
   const bool is_under_way = peer.link->got_bytes && peer.link->unfinished_bytes() > 0;
-  peer.link->ticks_receiving = is_under_way ? peer.link->ticks_receiving + 1 : 0;
   const bool is_owed = peer.stream.reported < peer.stream.received;
   if (time_held(peer.link->unreported_since, is_owed, context_.now()) <
           2 * context_.config.pace() &&
@@ -110,35 +108,25 @@ void Links::check_progress(Peer& peer) {
   }
   if (link.write_failed) return break_link(peer, "the connection could not be written to");
 
-  if (std::exchange(link.has_advanced, false)) {
-    link.waiting_since = never;
-    // It takes a whole frame to end the trouble, unless one takes seconds to cross.
-    if (++link.ticks_trickling >= ticks_that_show_a_slow_link && !peer.out.pulls_large)
-      peer.stall.clear();
-  }
-  // Acknowledgements wait behind a frame that takes seconds to cross. It shows nothing of the
-  // other direction, so it earns only one fresh start.
-  if (link.ticks_receiving >= 3 * ticks_that_show_a_slow_link && peer.stall.has_faults() &&
-      !std::exchange(peer.had_fresh_start, true)) {
-    peer.stall.clear();
-  }
   const bool is_waiting =
       !link.synced || link.awaits_pong || link.retiring || peer.stream.unsettled();
   const Duration waited = time_held(link.waiting_since, is_waiting, now);
   peer.stall.set_overdue(waited >= config.retry_after() / 2
                              ? std::optional(Fault{link.waiting_since, link.attached_at})
                              : std::nullopt);
-  // The answer may be behind what the peer is still sending. If so, it hears nothing from here.
-  const bool is_stalled =
-      std::min(waited, now - link.heard_at) >= connector_.stretch(peer.stall.patience(config));
-  if (time_held(link.flowing_since, link.synced && !is_stalled, now) > config.suspect_after() &&
-      now - link.heard_at < config.redial_after()) {
-    peer.stall.note_flow(link.heard_at);
-  }
+  // The answer may be behind what the peer is still sending, so the peer is asked by relay.
+  if (waited >= config.retry_after() && link.heard_at > link.waiting_since) ask_for_arrivals(peer);
+  const Duration unanswered =
+      std::max(std::min(waited, now - link.heard_at), waited - (now - link.unmoved_until));
+  const Duration patience = std::max(connector_.stretch(peer.stall.patience(config)),
+                                     std::min(2 * link.first_round_trip, config.redial_after()));
+  const bool is_stalled = unanswered >= patience;
+  if (link.synced && !is_stalled && link.heard_at > link.waiting_since)
+    peer.stall.note_flow(link.heard_at, config);
   if (std::exchange(link.is_stalled, is_stalled) && !is_stalled)
-    connector_.abandon(peer.rank(), wire::Purpose::control);
+    connector_.withdraw_redial(peer.rank());
   if (!is_stalled || peer.is_suspected()) return;
-  if (link.ticks_trickling >= ticks_that_show_a_slow_link) peer.out.pulls_large = true;
+  link.arriving_since = never;
   if (is_wanted(peer)) return connector_.redial_control(peer.rank());
   if (waited > config.retire_after()) hang_up(peer);
 }
@@ -148,12 +136,14 @@ bool Links::is_between_attempts(const Peer& peer) const {
          context_.now() - peer.stall.last_fault_at() < 15 * context_.config.pace();
 }
 
-bool Links::has_message_before(const Peer& peer, std::uint64_t sequence) {
+bool Links::has_message_before(const Peer& peer, std::uint64_t sequence, bool with_payload) {
   // The window keeps this short.
   const auto& sends = peer.out.in_flight;
-  const auto latest = std::find_if(sends.rbegin(), sends.rend(),
-                                   [&](const Operation& send) { return send.sequence < sequence; });
-  return latest != sends.rend() && latest->sequence >= peer.stream.acknowledged;
+  for (auto send = sends.rbegin();
+       send != sends.rend() && send->sequence >= peer.stream.acknowledged; ++send) {
+    if (send->sequence < sequence && (send->eager || !with_payload)) return true;
+  }
+  return false;
 }
 
 /// A confirmation may come ahead of the acknowledgement, or long after it.
@@ -161,16 +151,88 @@ void Links::note_confirm(Peer& peer, std::uint64_t id) {
   peer.link->has_confirmed = true;
   if (!peer.stall.awaits_arrival()) return;
   const Operation* const send = context_.ledger.find(id);
-  if (send != nullptr && send->sequence >= peer.stream.acknowledged) peer.stall.note_arrival();
+  if (send != nullptr && (send->sequence >= peer.stream.acknowledged || !send->eager))
+    peer.stall.note_arrival();
 }
 
-/// After each repair, confirmations and a refused sender's haggling go ahead of the messages. Those
-/// frames are small, so they cross a path on which no message does.
+wire::Frame Links::sync_frame(Peer& peer) const {
+  wire::Frame frame = link_frame(peer, wire::FrameType::sync);
+  const Duration held_up = context_.now() - std::min(context_.now(), peer.stall.started_at());
+  if (peer.out.pending > 0)
+    frame.priority = static_cast<std::int32_t>(std::min<Duration>(held_up, 24h) / 1ms);
+  return frame;
+}
+
+/// Only the sender has seen its announcements held up, and only this end will see their tiles fail.
+void Links::note_held_up(const Peer& peer, const wire::Frame& sync) {
+  // Between slow hosts, a tile needs the whole of its own time to get going.
+  if (sync.priority <= 0 || peer.link->first_round_trip > 2 * context_.config.pace()) return;
+  context_.host.tell_bulk([rank = peer.rank(), age = 1ms * sync.priority](Bulk& bulk) {
+    bulk.note_held_up(rank, age);
+  });
+}
+
+void Links::ask_for_arrivals(Peer& peer) {
+  const Time now = context_.now();
+  if (now - peer.link->asked_at < 3 * context_.config.pace() + connector_.slowness()) return;
+  peer.link->asked_at = now;
+  send_arrivals(peer, wire::Notice::Kind::any_arrivals,
+                {.asked_ns = static_cast<std::uint64_t>(now.time_since_epoch() / 1ns)});
+}
+
+void Links::report_arrivals(const Peer& peer, const wire::Arrivals& question) {
+  send_arrivals(peer, wire::Notice::Kind::arrivals,
+                {question.asked_ns, peer.stream.received, peer.link->unfinished_bytes()});
+}
+
+void Links::send_arrivals(const Peer& peer, wire::Notice::Kind kind,
+                          const wire::Arrivals& arrivals) {
+  context_.tell_health([=, member = peer.member, session = peer.session](Health& health) {
+    health.send_arrivals(member, session, kind, arrivals);
+  });
+}
+
+void Links::take_arrivals(Peer& peer, const wire::Arrivals& answer) {
+  const Time asked_at{std::chrono::nanoseconds(answer.asked_ns)};
+  if (asked_at < peer.link->attached_at || asked_at > context_.now() ||
+      answer.frames > peer.stream.sent)
+    return;
+  peer.link->unmoved_until = asked_at;
+  const Time waiting_since = peer.link->waiting_since;
+  note_arrivals(peer, answer.frames, answer.partial_bytes);
+  // They may have arrived at any time in this wait.
+  peer.stall.note_owed(waiting_since);
+  if (answer.frames == peer.stream.sent) peer.link->waiting_since = never;
+}
+
+/// An acknowledgement that has waited behind records may say nothing that the peer has not said by
+/// relay, and is then no progress.
+void Links::note_arrivals(Peer& peer, std::uint64_t frames, std::uint64_t partial_bytes) {
+  Link& link = *peer.link;
+  if (frames < peer.stream.arrived) return;
+  if (std::exchange(peer.stream.arrived, frames) < frames) {
+    if (link.synced) link.arriving_since = std::min(link.arriving_since, context_.now());
+    is_progress_up_to(peer, frames) ? note_progress(peer) : note_answer(peer);
+  }
+  if (partial_bytes <= link.partial_bytes) return;
+  link.partial_bytes = partial_bytes;
+  link.waiting_since = never;
+  // It takes a whole frame to end the trouble, unless one takes seconds to cross.
+  link.is_trickling =
+      time_held(link.partial_since, true, context_.now()) >= 4 * context_.config.pace();
+  if (link.is_trickling && !peer.out.pulls_large) peer.stall.clear();
+}
+
+/// After each repair, confirmations, announcements and a refused sender's haggling go ahead of the
+/// payloads. Those frames are small, so they cross a path on which no message does.
 bool Links::is_progress_up_to(const Peer& peer, std::uint64_t acknowledged) const {
   if (!peer.stall.has_faults() ||
-      context_.now() - peer.link->attached_at >= context_.config.redial_after())
+      peer.link->arriving_since <= context_.now() - context_.config.redial_after())
     return true;
-  if (peer.stall.awaits_arrival() && peer.out.pending > 0) return false;
+  if (peer.stall.awaits_arrival() && peer.out.pending > 0) {
+    return has_message_before(peer, acknowledged,
+                              acknowledged - peer.stream.acknowledged < frames_in_a_large_packet);
+  }
   if (!peer.out.refused || peer.link->has_confirmed) return true;
   const auto is_no_haggling = [&](const Sequencer::Numbered& each) {
     return each.sequence < acknowledged && each.frame.type != wire::FrameType::want;
@@ -180,14 +242,16 @@ bool Links::is_progress_up_to(const Peer& peer, std::uint64_t acknowledged) cons
 }
 
 void Links::note_answer(Peer& peer) {
-  peer.link->waiting_since = never;
-  peer.link->ticks_trickling = 0;
+  Link& link = *peer.link;
+  link.waiting_since = link.partial_since = never;
+  link.partial_bytes = 0;
+  link.is_trickling = false;
   peer.stall.set_overdue(std::nullopt);
 }
 
 void Links::note_progress(Peer& peer) {
   note_answer(peer);
-  peer.out.pulls_large = peer.had_fresh_start = false;
+  peer.out.pulls_large = false;
   peer.stall.note_progress(context_.now());
   connector_.note_success(peer.rank());
 }

@@ -169,7 +169,6 @@ std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::b
       ++peer.stream.received;
       if (!is_self) {
         peer.link->last_used = context_.now();
-        peer.link->ticks_receiving = 0;
         if (parsed.frame.type == FrameType::confirm) note_confirm(peer, parsed.frame.id);
       }
       sound = handle_frame(peer, parsed.frame, parsed.payload);
@@ -214,24 +213,21 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   if (frame.size < stream.acknowledged || frame.size > stream.sent) return false;
   if (link.synced == (frame.type == FrameType::sync)) return false;
   link.awaits_pong = false;
-  if (std::exchange(link.partial_bytes, frame.id) < frame.id) link.has_advanced = true;
+  note_arrivals(peer, frame.size, frame.id);
   peer.out.allowance.set_share(frame.channel, static_cast<std::uint32_t>(frame.tag));
   peer.out.push.is_invited = frame.extra != 0;
   peer.out.bundling = link.is_short ? static_cast<Bundling>(frame.patient) : Bundling::declined;
   if (frame.size > stream.acknowledged) {
-    if (peer.stall.awaits_arrival() && has_message_before(peer, frame.size))
-      peer.stall.note_arrival();
-    const bool is_progress = is_progress_up_to(peer, frame.size);
     stream.acknowledge(frame.size);
     messaging_.handle_acknowledged(peer);
     peer.out.pace =
         link.pacer.handle_acknowledged(frame.size, peer.out.usual_limit(), context_.wall_time());
-    is_progress ? note_progress(peer) : note_answer(peer);
   }
 
   if (frame.type == FrameType::sync) {
     link.synced = peer.has_synced = true;
     peer.stall.note_sync(has_message_before(peer, stream.sent));
+    note_held_up(peer, frame);
     stream.rewind();
     messaging_.outbox().rewind(peer, stream.sent);
     link.waiting_since = never;

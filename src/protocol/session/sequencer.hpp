@@ -20,6 +20,7 @@ struct Sequencer {
 
   std::uint64_t sent = 0;
   std::uint64_t acknowledged = 0;
+  std::uint64_t arrived = 0;  ///< As far as the peer has said, be it only by relay.
   std::uint64_t received = 0;
   std::uint64_t reported = 0;  ///< The last value of `received` that the peer was told.
   std::vector<wire::Frame> unsent;

@@ -35,6 +35,7 @@ class Sessions final : public Connector::Client {
   wire::Letter answer(const wire::Greeting& greeting) override;
   void handle_greeted(Greeted greeted) override;
   void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) override;
+  void handle_dial_step(const wire::Greeting& mine, Duration took) override;
 
   /// Takes in a vacancy, or a process that has joined, and rejects the rank's earlier processes
   /// from now on. False if `member` is outdated itself.

@@ -208,13 +208,18 @@ void Sessions::handle_greeted(Greeted greeted) {
   if (greeted.theirs.sender.life == peer.member.life) {
     signs_.note(peer, Health::Sign::Kind::round_trip, greeted.began.wall);
   }
+  const wire::Greeting mine = greeted.mine;
+  const Duration took = context_.now() - greeted.began.awake;
   if (purpose == Purpose::bulk) {
-    if (is_usable) return hand_to_bulk(std::move(greeted));
-    return handle_dial_failed(greeted.mine, {DialFailure::Kind::busy, {}, {}});
+    if (!is_usable) return handle_dial_failed(mine, {DialFailure::Kind::busy, {}, {}});
+    hand_to_bulk(std::move(greeted));
+    return handle_dial_step(mine, took);
   }
   if (is_usable) {
     peer.stall.note_new_connection(greeted.began.awake, context_.now(), context_.config);
     links_.attach(peer, std::move(greeted.connection), greeted.was_dialled());
+    peer.link->first_round_trip = took;
+    handle_dial_step(mine, took);
     connector_.abandon(peer.rank(), Purpose::control);
     // The peer's `sync` came with its answer, so this node's own can take the first messages along.
     if (greeted.was_dialled()) links_.handle_socket(peer.link->token(), true);
@@ -243,8 +248,19 @@ void Sessions::handle_shortage(const std::string& why) {
   context_.reporter.warn_rarely("cannot open a connection: " + why);
 }
 
+void Sessions::handle_dial_step(const wire::Greeting& mine, Duration took) {
+  // After a quick step, the next comes before the next tick, or not at all.
+  if (took < context_.config.pace() / 2) return;
+  const Rank rank = mine.target_rank;
+  if (mine.purpose == Purpose::control)
+    return context_.peer(rank).stall.note_step(context_.now(), took, context_.config);
+  tile_troubles_.note_step(rank, took, context_.now());
+  context_.host.tell_bulk([rank, took](Bulk& bulk) { bulk.puller().handle_dial_step(rank, took); });
+}
+
 void Sessions::handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) {
   Peer& peer = context_.peer(mine.target_rank);
+  if (failure.kind == DialFailure::Kind::busy) handle_dial_step(mine, 2 * context_.config.pace());
   if (mine.purpose == Purpose::bulk) {
     return context_.host.tell_bulk([rank = peer.rank(), failure, now = context_.now()](Bulk& bulk) {
       if (failure.is_fault())

@@ -91,6 +91,8 @@ bool Sessions::review(Peer& peer) {
     return false;
   }
   if (!peer.link) links_.mark_dirty(peer);
+  if (connector_.is_in_line(peer.rank()) && !peer.is_suspected())
+    peer.stall.note_step(context_.now(), config.pace() / 3, config);
   const bool is_due = peer.stall.review(context_.now(), peer.suspected_since, config);
   peer.stall.note_awaited(is_awaited, is_due, context_.now());
   // A new operation gets the whole of its time.

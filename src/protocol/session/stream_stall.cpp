@@ -11,6 +11,7 @@ namespace landfall::protocol {
 /// It takes a second one, or a quiet spell.
 void StreamStall::note_progress(Time now) {
   if (!trouble_ || trouble_->progress_at != never || trouble_->has_synced) return clear();
+  owed_since_ = now;
   const StallTimer before = trouble_->timer;
   *trouble_ = {};
   trouble_->timer.note_trouble(before.started_at());
@@ -18,8 +19,11 @@ void StreamStall::note_progress(Time now) {
   trouble_->was_lasting = before.is_lasting();
 }
 
-void StreamStall::note_flow(Time heard_at) {
-  if (!trouble_ || has_faults()) return;
+void StreamStall::note_flow(Time heard_at, const Config& config) {
+  if (has_faults()) return;
+  // The last of the wait counts, since it takes that long to learn that nothing has arrived.
+  owed_since_ = std::max(owed_since_, heard_at - 15 * config.pace());
+  if (!trouble_) return;
   trouble_->timer = {};
   trouble_->was_lasting = false;
   trouble_->flowed_at = heard_at;
@@ -61,7 +65,7 @@ bool StreamStall::review(Time now, Time silent_since, const Config& config) {
   }
   note_owed(now);
   if (silent_since != never)
-    trouble().timer.note_trouble(std::max(owed_since_, now - 10 * config.pace()));
+    trouble().timer.note_trouble(std::max(owed_since_, now - config.suspect_after()));
   return trouble_ && trouble_->timer.review(now, silent_since, config, owed_since_) &&
          (!trouble_->has_rested || silent_since != never);
 }

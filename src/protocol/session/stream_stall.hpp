@@ -38,8 +38,11 @@ class StreamStall {
     if (trouble_) trouble_->awaits_arrival = false;
   }
   /// The peer's bytes keep coming, and its answer may be behind them. That wait is no trouble.
-  void note_flow(Time heard_at);
+  void note_flow(Time heard_at, const Config& config);
   void note_fault(const Fault& fault, std::string_view why, Time now, const Config& config);
+  void note_step(Time now, Duration took, const Config& config) {
+    if (trouble_) trouble_->timer.note_step(now, took, config);
+  }
   /// The connection leaves bytes unanswered. That becomes a fault if another takes its place.
   void set_overdue(std::optional<Fault> fault);
   /// Its last round trip began at `asked_at`. It has overtaken only what was waiting before its
@@ -77,7 +80,7 @@ class StreamStall {
     bool awaits_arrival = false;
     Time flowed_at{};
     std::optional<Fault> overdue;
-    std::string last_fault;
+    std::string last_fault{"it does not answer"};
     Time unawaited_at = Time::min();
     bool was_tolerated = false;
     bool has_rested = false;

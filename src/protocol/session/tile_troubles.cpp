@@ -20,6 +20,10 @@ void TileTroubles::note_report(Rank receiver, const wire::TileTrouble& report, s
       now);
 }
 
+void TileTroubles::note_step(Rank receiver, Duration took, Time now) {
+  if (contains(receiver)) troubles_.at(receiver).timer.note_step(now, took, config_);
+}
+
 std::optional<std::string> TileTroubles::review(Rank receiver, Time now, Time silent_since) {
   Trouble& trouble = troubles_.at(receiver);
   if (trouble.timer.review(now, silent_since, config_))

@@ -21,6 +21,7 @@ class TileTroubles {
   void note_retry(Rank receiver, Duration silence, Time now);
   /// How its own timer stands after a fault.
   void note_report(Rank receiver, const wire::TileTrouble& report, std::string why, Time now);
+  void note_step(Rank receiver, Duration took, Time now);
   /// Bytes have moved, or none have to any more.
   void forget(Rank receiver) { troubles_.erase(receiver); }
 

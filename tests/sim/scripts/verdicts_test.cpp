@@ -1,0 +1,173 @@
+// The verdict on a path: none on a healthy peer, and none late, where one trouble follows another.
+
+#include "tests/sim/scripts/script.hpp"
+
+namespace landfall::sim {
+namespace {
+
+TEST(FalseLoss, NotFromAShortCutOfARankThatRunsInShortTurns) {
+  sweep(0ms, 700ms, 100ms, [](Duration offset) {
+    Script script({});
+    script.starve(1, 800ms, 20s);
+    script.run_for(3s + offset);
+    script.cut_both_ways(0, 1, hiccup);
+    script.transfer(0, 1, tile_bytes);
+    script.run_for(20s);
+    EXPECT_THAT(script.losses(), IsEmpty());
+  });
+}
+
+TEST(FalseLoss, NotFromAShortCutOfARankWithATurnEveryFewTenthsOfASecond) {
+  sweep(200ms, 400ms, 10ms, [](Duration gap) {
+    for (const Rank slow : {0, 1}) {
+      Script script({.physics = {.latency = 2ms, .socket_bytes = 300}});
+      script.starve(slow, gap, 30s);
+      script.transfer(0, 1, 4000);
+      script.transfer(1, 0, 4000);
+      script.run_for(2s);
+      script.reject(0, 1, hiccup);
+      script.run_for(30s);
+      EXPECT_THAT(script.losses(), IsEmpty());
+    }
+  });
+}
+
+TEST(FalseLoss, NotFromResetsOfARankWithATurnEveryHalfSecond) {
+  sweep(2s, 4s, 500ms, [](Duration between) {
+    Script script({.physics = {.socket_bytes = 300}});
+    script.starve(1, 550ms, 30s);
+    script.transfer(0, 1, 4000);
+    script.transfer(1, 0, 4000);
+    for (int times = 0; times < 6; ++times) {
+      script.run_for(between);
+      script.reset_connections(0);
+    }
+    script.run_for(20s);
+    EXPECT_THAT(script.losses(), IsEmpty());
+  });
+}
+
+/// That timeout allows a round trip of 10 s.
+TEST(FalseLoss, NotOnARoundTripOfOverEightSecondsWithALongTimeout) {
+  Script script({.config = {.peer_timeout = 30s}});
+  script.network().machine(0).delay = 8400ms;
+  script.run_for(20s);
+  script.transfer(0, 1);
+  script.run_for(100s);
+  EXPECT_THAT(script.losses(), IsEmpty());
+  script.network().machine(0).delay = {};
+}
+
+/// Each record takes half a minute to cross, and its sender's acknowledgements wait behind it.
+TEST(FalseLoss, NotWhenASlowRanksAcknowledgementsWaitBehindItsRecords) {
+  sweep(6s, 20s, 2s, [](Duration between) {
+    Script script({.physics = {.socket_bytes = 300}});
+    script.starve(1, 600ms, 60s);
+    script.transfer(0, 1, 15'000);
+    script.transfer(1, 0, 15'000);
+    script.reject(0, 1, 100ms);
+    script.run_for(between);
+    script.reject(0, 1, 1s);
+    script.run_for(60s);
+    EXPECT_THAT(script.losses(), IsEmpty());
+  });
+}
+
+/// The first connections after the hiccup are damaged.
+TEST(FalseLoss, NotFromBadLuckAfterAHiccup) {
+  sweep(700ms, 1900ms, 300ms, [](Duration bad_luck) {
+    Script script({});
+    script.reject(0, 1, hiccup);
+    const Transfer transfer = script.transfer(0, 1);
+    script.run_for(hiccup);
+    script.add_noise(0, 1, bad_luck);
+    script.run_for(outage);
+    EXPECT_THAT(transfer, Arrived());
+  });
+}
+
+TEST(LateError, NotWhenAPeerOnANoisyPathPausesTwice) {
+  sweep(2ms, 16ms, 2ms, [](Duration between) {
+    Script script({.config = {.eager_bytes = 0}, .physics = {.latency = 500us}, .warm_up = 0s});
+    script.pause(1, 4600ms);
+    script.add_noise(0, 1, outage, spared_by_noise.back());
+    script.add_noise(1, 0, outage, spared_by_noise.back());
+    const Record& send = script.send(0, 1, 300);
+    script.run_for(4600ms + between);
+    script.pause(1, outage);
+    script.run_for(10s - 4600ms - between);
+    EXPECT_TRUE(send.done) << "it is pending after 10 s";
+  });
+}
+
+/// A new connection sometimes passes one announcement, and never a chunk.
+TEST(LateError, NotWhenAnnouncementsCrossOneByOne) {
+  for (const auto kind : {Harm::Kind::reset, Harm::Kind::forget, Harm::Kind::drop_data}) {
+    for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+      Script script({.config = {.eager_bytes = 0}, .physics = {.short_io_odds = 2}, .seed = seed});
+      script.harm_calls(0, 1, {.kind = kind, .spared_bytes = first_frame_bytes + 48}, 40s);
+      script.harm_calls(
+          1, 0, {.kind = kind, .spared_bytes = first_frame_bytes + 48, .is_of_callee = true}, 40s);
+      for (Tag tag = 1; tag < seed; ++tag) script.send(0, 1, 4000, tag);
+      const Transfer last = script.transfer(0, 1, 4000);
+      script.run_for(10s);
+      EXPECT_THAT(last.send, LostItsPeer());
+    }
+  }
+}
+
+/// The tile's own trouble shows only once its announcement has got through.
+TEST(LateError, NotWhenAPathSwallowsDataInSeveralWays) {
+  sweep(500ms, 3500ms, 500ms, [](Duration held_up) {
+    Script script({.config = {.eager_bytes = 0}});
+    script.swallow(0, 1, held_up, handshake_bytes);
+    script.swallow_tiles(0, 1, outage);
+    const Transfer transfer = script.transfer(0, 1, 4000);
+    script.run_for(error_deadline);
+    EXPECT_THAT(transfer.send, LostItsPeer());
+    EXPECT_THAT(transfer.receive, LostItsPeer());
+  });
+}
+
+/// With so few sockets, the two ends turn most of each other's trials away.
+TEST(Detour, ThatOneEndHasFoundCarriesTheOtherEndsTilesAtOnce) {
+  for (const std::size_t spared : spared_by_noise) {
+    Script script({.size = 4, .config = {.eager_bytes = 0, .max_sockets = 24}});
+    script.run_until_done(script.transfer(0, 1).send);
+    script.swallow(0, 1, outage, spared);
+    script.swallow(1, 0, outage, spared);
+    const std::array tiles{script.transfer(0, 1, 4000), script.transfer(1, 0, 4000)};
+    script.run_until([&] { return tiles[0].receive.done || tiles[1].receive.done; });
+    script.run_for(200ms);
+    EXPECT_THAT(tiles, Each(Arrived())) << spared << " B pass";
+  }
+}
+
+/// Rank 9 is heard by only two others, and a second cut then takes the relay of its tiles.
+TEST(Detour, ThatASecondCutBreaksHoldsUpNoTileWhileRecordsPass) {
+  constexpr Rank size = 19;
+  for (const Rank relay : {2, 8, 15}) {
+    sweep(0s, 6s, 1s, [&](Duration between) {
+      Script script({.size = size});
+      const Rank other_relay = relay + 3;
+      script.run_until_done(script.transfer(9, 10, tile_bytes).send);
+      for (const Rank rank : ranks(0, size)) {
+        if (rank != 9 && rank != relay && rank != other_relay) script.cut(9, rank, 25s);
+      }
+      std::vector<Transfer> tiles;
+      for (Duration time{}; time < 14s; time += 500ms) {
+        if (time == between) script.cut_both_ways(10, other_relay, 15s);
+        script.transfer(9, 10, 8, 1);
+        tiles.push_back(script.transfer(9, 10, tile_bytes));
+        script.run_for(500ms);
+      }
+      script.run_for(12s);
+      EXPECT_THAT(tiles, Each(Arrived()));
+      for (const Transfer& tile : tiles)
+        EXPECT_LT(seconds(tile.receive.done.time - tile.receive.posted.time), 5) << tile;
+    });
+  }
+}
+
+}  // namespace
+}  // namespace landfall::sim
