@@ -146,6 +146,8 @@ void hurry(const Channel& channel, OperationId receive, std::int32_t priority) {
 Callback begin_work(const Channel& channel, Callback callback, bool holds_drains,
                     const std::atomic<bool>* alarm) {
   const std::shared_ptr<Core>& core = Inside::core_of(channel);
+  static const std::atomic<bool> fails_with_the_node = true;
+  if (alarm == nullptr) alarm = &fails_with_the_node;
   const auto awaited = protocol::Resumer::state_of(callback);
   const protocol::Hold terms{.borrows_buffer = true,
                              .holds_drains = holds_drains,

@@ -55,7 +55,7 @@ void hurry(const Channel& channel, OperationId receive, std::int32_t priority);
 
 /// Holds drains until the callback returned is called, for work that borrows a buffer from now on.
 /// Until then it fails an `exit(0)`, even without `holds_drains`. With no callback, its failure is
-/// reported as a send's is, and `close` reports it early if `alarm` is set.
+/// reported as a send's is, and `close` reports it early if `alarm` is set or null.
 Callback begin_work(const Channel& channel, Callback callback, bool holds_drains = true,
                     const std::atomic<bool>* alarm = nullptr);
 /// Wraps a job that reports `failure`. Until it starts, an exit treats that as a receive's.

@@ -177,18 +177,20 @@ void Ledger::give_up_sends() {
 }
 
 void Ledger::note_alarms() {
-  for (Hold& hold : holds_with_buffers_) {
-    if (hold.awaited && !is_dropped(hold)) continue;
-    if (hold.alarm == nullptr || !*hold.alarm || drains_before(hold.order) < drains_.size() ||
-        std::exchange(hold.is_reported, true))
-      continue;
+  const auto note = [this](Hold& hold) {
+    if (hold.alarm == nullptr || !*hold.alarm || (hold.awaited && !is_dropped(hold)) ||
+        drains_before(hold.order) < drains_.size() || std::exchange(hold.is_reported, true))
+      return;
     unheard_->add(UnheardFailures::next_drain, view_of(hold.channel), [&] {
       return make_cause(
           ErrorCode::closed,
-          fmt::format("a collective on channel {} had not succeeded when the node closed",
-                      hold.channel));
+          fmt::format(
+              "a collective, commit or save on channel {} had not succeeded when the node closed",
+              hold.channel));
     });
-  }
+  };
+  std::ranges::for_each(holds_with_buffers_, note);
+  std::ranges::for_each(holds_beside_drains_, note);
 }
 
 void Ledger::give_up_work() {
