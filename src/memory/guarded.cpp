@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <csetjmp>
 #include <csignal>
 #include <mutex>
@@ -27,6 +28,7 @@ struct ThreadState {
   Mask mask = Mask::unknown;
   bool is_in_a_turn = false;
   bool trusts_handlers = false;
+  std::chrono::steady_clock::time_point next_look_at_handlers{};
 };
 
 /// In a shared library, a thread's first use of this may allocate. So the handler, which runs on
@@ -204,6 +206,14 @@ bool attempt_unblocked(ThreadState& state, absl::FunctionRef<void(Guard&)> work)
   return is_good;
 }
 
+/// A look takes as long as a whole post, so a burst of them shares one.
+void look_at_handlers(ThreadState& state) {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < state.next_look_at_handlers) return;
+  state.next_look_at_handlers = now + std::chrono::microseconds(20);
+  catch_faults_again();
+}
+
 }  // namespace
 
 void catch_faults() {
@@ -244,7 +254,7 @@ bool Guard::covers(const void* address) const {
 /// Asking for the mask is a system call, so a thread that once let faults in is trusted to go on.
 bool guarded(absl::FunctionRef<void(Guard&)> work) {
   ThreadState& state = this_thread;
-  if (!std::exchange(state.trusts_handlers, state.is_in_a_turn)) catch_faults_again();
+  if (!std::exchange(state.trusts_handlers, state.is_in_a_turn)) look_at_handlers(state);
   return state.mask == ThreadState::Mask::lets_faults_in ? attempt(state, work)
                                                          : attempt_unblocked(state, work);
 }

@@ -17,8 +17,8 @@ void catch_faults();
 /// The same, but only if the default action is back, and otherwise without a lock.
 void catch_faults_again();
 
-/// A library that ends may put back the default action, so each access asks for the handlers. That
-/// takes two system calls. While one of these lives, only the thread's first access makes them.
+/// A library that ends may put back the default action, so an access first looks at the handlers,
+/// unless its thread has just done so. While one of these lives, only the first access does.
 class GuardedTurn {
  public:
   GuardedTurn();

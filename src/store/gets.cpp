@@ -143,6 +143,9 @@ std::vector<Gets::Sharer> Gets::gets_of(const Edition& edition) const {
 void Gets::handle_loss(Rank rank, const Error& error) {
   losses_[rank] = {started_, error};
   asks_.erase(asks_.lower_bound({rank, 0, 0}), asks_.lower_bound({rank + 1, 0, 0}));
+  // One by one, these would take nearly as long as all the rest of failing their gets.
+  by_edition_.erase(by_edition_.lower_bound({{.owner = rank}, GetId::none}),
+                    by_edition_.lower_bound({{.owner = rank + 1}, GetId::none}));
   begin_sweep();
 }
 

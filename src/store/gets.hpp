@@ -88,6 +88,12 @@ class Gets {
   };
   /// The owner, the bucket of the key, and the ask's id.
   using AskName = std::tuple<Rank, std::uint64_t, std::uint64_t>;
+  using Share = std::pair<Edition, GetId>;
+  struct ByOwner {
+    bool operator()(const Share& a, const Share& b) const {
+      return a.first.owner != b.first.owner ? a.first.owner < b.first.owner : a < b;
+    }
+  };
   struct Sharer {
     Get* get = nullptr;
     std::size_t parts = 0;  ///< That name the edition.
@@ -149,8 +155,8 @@ class Gets {
   std::map<GetId, Get> gets_;
   /// With the get and the index of its part.
   absl::btree_map<AskName, std::pair<GetId, std::size_t>> asks_;
-  /// The editions of the gets that have all their grants.
-  absl::btree_map<std::pair<Edition, GetId>, Sharer> by_edition_;
+  /// The editions of the gets that have all their grants, but for those of lost owners.
+  absl::btree_map<Share, Sharer, ByOwner> by_edition_;
   std::map<Rank, Doom> losses_;
   Doom closing_;
   std::optional<GetId> next_to_sweep_;

@@ -222,6 +222,7 @@ TEST_F(FaultHandlerDeathTest, OneThatIsPutBackOrResetGuardsAgain) {
     std::signal(SIGSEGV, std::signal(SIGSEGV, SIG_IGN));
     if (finds_a_bad_page()) std::fputs("put back, ", stderr);
     std::signal(SIGSEGV, SIG_DFL);
+    usleep(20);  // For that long, the thread trusts its last look.
     if (finds_a_bad_page()) std::fputs("reset", stderr);
     std::signal(SIGSEGV, std::signal(SIGSEGV, SIG_IGN));
     crash();
