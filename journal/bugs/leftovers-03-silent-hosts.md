@@ -8,7 +8,7 @@ and ends up to 4 s after it, so an outage of 25 to 30 s could end ranks.
 
 **Fix.** `launch::Silence` has all the rules. Silence counts behind a full pipe too, until a probe is
 answered or more output comes than ssh can hold. A connection gets longer than the deadline only
-after a probe has had to wait. The deadline is the longest outage plus 6 s.
+after a probe has had to wait. Hosts pulse every second, and a probe that fails is repeated sooner.
 
 **Test.** `unread_output_hides_lost_host.sh`, `dead_connection_fails_late.sh`,
 `longest_outage_ends_ranks.sh`, `BehindUnreadOutputEndsNothingThoughNoProbeGetsThrough`.
@@ -16,6 +16,10 @@ after a probe has had to wait. The deadline is the longest outage plus 6 s.
 **Wrong guesses.** Going by probes alone behind a full pipe. A host whose tickets have run out takes
 no login, and a pager would then have ended a healthy job.
 
-**Cost.** A lost host's ranks fail after 36 s, and not 30. Both cannot be had: at 30 s, an outage of
-29 s still looks like a loss. Three outages can still end a rank, if the later two are too short for a
+A deadline of 36 s was built too. It kept all ranks through 29.5 s in 20 of 20 runs, but broke the
+promise that a lost host's ranks fail in 30 s. Both cannot be had: at 30 s, an outage that is just
+ending still looks like a loss. So the deadline stays, and the manual states the outage that is safe.
+
+**Cost.** One login to a host every 4 s, while its pulses wait behind unread output.
+Three outages can still end a rank, if the later two are too short for a
 probe to see and each swallows one of TCP's retries.

@@ -10,4 +10,4 @@ A host looks at the children of all threads.
 
 **Test.** `stopped_after_close_hangs_launcher.sh`, `threads_stopped_child_hangs_launcher.sh`.
 
-**Cost.** A host reads one small file for each thread of a rank, every 2 s.
+**Cost.** A host reads one small file for each thread of a rank, every second.

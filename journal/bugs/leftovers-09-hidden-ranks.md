@@ -5,13 +5,17 @@
 **Cause.** A process that a daemon starts has no variable, ancestor or open file of the launcher's.
 Without `--stage`, the launcher did not know that its ranks were meant to join.
 
-**Fix.** Their output still reaches it. A process that joins with no size says so in one line, and
-`landfall run` fails if it hears that from several ranks that have not joined its job.
+**Fix.** Their output still reaches it. A process that joins with no size says so in one line, if it
+looks as if a daemon had started it. `landfall run` fails if it hears that from several ranks that have not joined its job.
 
 **Test.** `hidden_ranks_run_alone.sh`.
 
 **Wrong guesses.** Failing whenever nobody has joined would fail `landfall run -- hostname`. Refusing
 every process with no size would refuse `./solver`.
+The first version printed the line into any pipe.
+That covered every container, but `./solver 2>&1 | tee` got it too. A mark on the launcher's own pipe
+would not help, since the daemon copies the output from a pipe of its own.
 
-**Cost.** A program that runs alone prints that line if its standard error is a pipe, unless
-`LANDFALL_SIZE=1` is set. A wrapper that also drops standard error leaves no sign at all.
+**Cost.** A program that is meant to run alone as a container's first process prints that line, unless
+`LANDFALL_SIZE=1` is set. Without `--stage`, two forms are still not noticed: the child of a script
+inside the container, and a wrapper that drops standard error.

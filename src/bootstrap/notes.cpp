@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -10,6 +9,7 @@
 #include <charconv>
 #include <cstdio>
 #include <cstdlib>
+#include <filesystem>
 #include <tuple>
 
 #include "os/descriptor.hpp"
@@ -39,11 +39,20 @@ void write_notes() {
   }
 }
 
-/// A launcher reads no file, and a terminal only from outside a container.
+/// A daemon starts a container's first process from outside. Or it starts a process with no shell's
+/// variables, and returns its output by a named pipe or a socket. A shell's own pipes have no name.
+bool may_be_a_daemons() {
+  if (::getppid() == 0) return true;
+  if (std::getenv("PWD") != nullptr) return false;  // NOLINT(concurrency-mt-unsafe)
+  namespace fs = std::filesystem;
+  const fs::path errors = "/proc/self/fd/2";
+  std::error_code ignored;
+  return fs::is_socket(errors, ignored) ||
+         (fs::is_fifo(errors, ignored) && fs::read_symlink(errors, ignored).is_absolute());
+}
+
 void tell_of_running_alone() {
-  struct stat errors {};
-  if (::fstat(STDERR_FILENO, &errors) != 0) return;
-  if (!S_ISFIFO(errors.st_mode) && !S_ISSOCK(errors.st_mode) && ::getppid() != 0) return;
+  if (!may_be_a_daemons()) return;
   ::dprintf(STDERR_FILENO, "%s, so it runs alone. Set LANDFALL_SIZE=1 if it should\n", lone_words);
 }
 

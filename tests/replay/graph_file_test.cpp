@@ -161,6 +161,12 @@ TEST(GraphFile, NothingThatLooksLikeATaskIsSkippedWithoutAWarning) {
   }
 }
 
+TEST(GraphFile, AValidRowIsNeverTakenForThousands) {
+  EXPECT_EQ(graph_of("500,0,1,1,\n1,0,5,64,500").task(1).bytes, 64);
+  EXPECT_THAT([] { graph_of("0,0,1,1,\n1,0,5,64,500"); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("input 500 of task 1")));
+}
+
 TEST(GraphFile, ACommaThatMayGroupThousandsIsRefused) {
   const auto is_refused_at = [](int line) {
     return ThrowsMessage<std::invalid_argument>(HasSubstr(fmt::format("line {}: a comma", line)));

@@ -17,7 +17,7 @@ constexpr std::size_t most_attempts = 3;
 bool HostProbes::has_answered(const Command& command, Clock::time_point since) {
   const auto file = guardian_.scratch() / fmt::format("probe.{}", probes_.size());
   Probe& probe = probes_.try_emplace(command, Probe{file}).first->second;
-  if (probe.began_at < since) {
+  if (Clock::now() - probe.began_at > 2 * attempt_period) {
     probe.attempts.clear();
   } else if (!probe.attempts.empty() &&
              contents_of(probe.answer).find(keeper::is_there) != std::string::npos) {

@@ -16,7 +16,7 @@ class HostProbes {
   explicit HostProbes(const Guardian& guardian) : guardian_(guardian) {}
 
   /// `command` runs `keeper::probe` on the host. Call this about once a second until it is true.
-  /// Only what has happened after `since` counts.
+  /// Only an answer that was seen after `since` counts.
   bool has_answered(const Command& command, Clock::time_point since);
 
  private:

@@ -49,7 +49,7 @@ constexpr const char* servant =
     R"sh(if [ -p "$folder/alive" ]; then )sh"
     R"sh(while :; do { read -r _ && read -r joined; } <"$folder/notes"; )sh"
     R"sh(is_stopped $rank && state=T || state=R; )sh"
-    R"sh(echo "landfall-end-${LANDFALL_LAUNCH}pulse00$state" >&4; sleep 2 4>&-; done 3<&- & )sh"
+    R"sh(echo "landfall-end-${LANDFALL_LAUNCH}pulse00$state" >&4; sleep 1 4>&-; done 3<&- & )sh"
     R"sh(speaker=$!; )sh"
     R"sh({ read -r _ <&6; kill -s KILL $speaker; end; } 3<&- 4>&- & fi; exec 4>&-; )sh"
     // A restart opens this pipe, to end a process whose host has not seen its connection fail.
@@ -121,13 +121,11 @@ std::string digits_of(unsigned restarts) { return fmt::format("{:05}", restarts 
 
 }  // namespace
 
-std::chrono::seconds longest_outage() {
+std::chrono::seconds longest_silence() {
   using std::chrono::seconds;
   return 5 * std::clamp(std::chrono::ceil<seconds>(bootstrap::peer_timeout_from_environment()),
                         seconds(6), seconds(86'400));
 }
-
-std::chrono::seconds longest_silence() { return longest_outage() + std::chrono::seconds(6); }
 
 Command around(const Command& program) {
   return wrapped(

@@ -20,10 +20,7 @@ inline constexpr const char* end_if_stopped = "end_if_stopped";
 inline constexpr const char* has_ended = "landfall-has-ended";
 inline constexpr const char* is_there = "landfall-is-there";
 
-/// An outage between the launcher and a host that ends no rank: five peer timeouts, and 30 s at
-/// least.
-std::chrono::seconds longest_outage();
-/// For so long they wait for each other. Silence begins before an outage, and ends only after it.
+/// For so long the launcher and a host wait for each other: five peer timeouts, and 30 s at least.
 std::chrono::seconds longest_silence();
 
 /// `program` under a keeper, in this process's working folder.

@@ -155,7 +155,7 @@ Hosts ways_to_hosts(const RemoteJobSpec& spec, const std::vector<HostSlot>& slot
           [&](Rank rank) { return from_afar(spec, slots[rank], keeper::probe(launch)); },
           [&slots, agents](Rank rank) {
             if (agents != nullptr)
-              agents->disconnect(login_of(slots[rank]), keeper::longest_outage() / 2);
+              agents->disconnect(login_of(slots[rank]), keeper::longest_silence() / 2);
           }};
 }
 
@@ -193,7 +193,7 @@ std::unique_ptr<Agents> start_agents(const RemoteJobSpec& spec, std::vector<Host
 Command default_remote_start() {
   // A host that has died never closes or takes a connection. Once ssh has connected, it must not
   // give up before the launcher does, whose probes may make that five times as long.
-  const auto seconds = keeper::longest_outage().count() / 5;
+  const auto seconds = keeper::longest_silence().count() / 5;
   return {"ssh",
           "-o",
           "BatchMode=yes",

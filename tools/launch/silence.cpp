@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 constexpr auto slow_answer = 2500ms;
 /// For ssh to pass on what it holds.
 constexpr auto time_to_make_room = 3s;
+/// Probes then stand in for the pulses, and the deadline counts from the last.
+constexpr auto probe_period_while_blocked = 2s;
 
 }  // namespace
 
@@ -27,18 +29,20 @@ void Silence::note_answer() {
 }
 
 bool Silence::begin_to_make_room() {
-  if (room_until_ != 0s || length_ < 2 * probe_period()) return false;
+  if (room_until_ != 0s || length_ < longest_ * 2 / 3) return false;
   room_until_ = length_ + time_to_make_room;
   return true;
 }
 
+Clock::duration Silence::probe_period() const {
+  return is_blocked_ ? probe_period_while_blocked : longest_ / 3;
+}
+
 bool Silence::is_fatal() const {
-  // If no pulse was to be expected, an outage may have begun as late as the first probe.
-  const Clock::duration longest = longest_ + (is_blocked_ ? probe_period() : 0s);
   // TCP doubles its pauses, so it has tried twice more by four times the end of an outage. A
   // connection that is silent for longer is dead, however well its host answers.
-  return length_ - answered_at_ >= longest ||
-         length_ >= std::clamp<Clock::duration>(4 * mended_at_, longest, 5 * longest_outage_);
+  return length_ - answered_at_ >= longest_ ||
+         length_ >= std::clamp<Clock::duration>(4 * mended_at_, longest_, 5 * longest_);
 }
 
 }  // namespace landfall::launch

@@ -17,13 +17,12 @@ class Silence {
   bool begin_to_make_room();
 
   [[nodiscard]] Clock::duration length() const { return length_; }
-  [[nodiscard]] Clock::duration probe_period() const { return longest_outage_ / 3; }
+  [[nodiscard]] Clock::duration probe_period() const;
   [[nodiscard]] bool wants_probe() const { return length_ - answered_at_ >= probe_period(); }
   [[nodiscard]] bool is_making_room() const { return length_ < room_until_; }
   [[nodiscard]] bool is_fatal() const;
 
  private:
-  Clock::duration longest_outage_ = keeper::longest_outage();
   Clock::duration longest_ = keeper::longest_silence();
   // All count from when the host was last heard.
   Clock::duration length_{};
