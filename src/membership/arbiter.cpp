@@ -123,6 +123,9 @@ std::optional<Entry> Arbiter::finish_the_closed() const {
 }
 
 std::optional<Entry> Arbiter::retire_the_crashed() {
+  // In a job without views, that is left to the operator or to a restart.
+  if (job_.view().number == 0 && std::ranges::none_of(reporters_, &Reporter::life))
+    return std::nullopt;
   std::erase_if(crashed_, [this](const wire::Member& process) {
     return process.rank >= job_.size() || !job_.is_held(process.rank) ||
            job_.roster()[process.rank].life != process.life ||

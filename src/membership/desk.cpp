@@ -73,6 +73,13 @@ wire::Letter Desk::answer(const wire::Greeting& greeting, Clock::time_point now)
     if (request == Request::wait) has_spares_until_ = now + time_for_a_spare;
     for (const Entry& entry : log_.storage().read(greeting.session)) answer.report += encode(entry);
     if (!answer.report.empty()) log_.refresh();
+    answer.greeting.is_retry = following(now);
+  } else if (request == Request::inquire) {
+    const Seat* const seat = seat_for(greeting.sender.run);
+    const Backing backing = seat != nullptr ? seat->mandate.backing(now) : Backing{.changes = 0};
+    answer.greeting.session = backing.changes;
+    answer.greeting.is_retry = following(now);
+    answer.enclose(backing.unheard);
   }
   return answer;
 }
@@ -102,7 +109,16 @@ void Desk::answer_rank(const wire::Greeting& greeting, wire::Letter& answer,
     answer.greeting.session = own.length();
     answer.greeting.target_life = own.digest(own.length());
     wire::append(answer.report, wire::bytes_of(seat->mandate.word()));
+    note_stranger(now);
   }
+}
+
+/// A rank whose copy is only longer brings the rest well within this time.
+void Desk::note_stranger(Clock::time_point now) {
+  constexpr auto time_to_catch_up = 3s;
+  const bool has_grown = std::exchange(length_at_strangers_, log_.length()) != log_.length();
+  if (has_grown || !strangers_since_) strangers_since_ = now;
+  is_obsolete_ = now - *strangers_since_ > time_to_catch_up && following(now) == 0 && !log_.abort();
 }
 
 wire::Letter Desk::notice(const wire::Run& run) const {
@@ -133,19 +149,21 @@ void Desk::take(const wire::Letter& call, Clock::time_point now) {
       take_offer(greeting.session, entry, now);
   } else if (request == Request::declare_dead) {
     log_.refresh();
-    for (const wire::Member& process : call.enclosed<wire::Member>()) note_death(process, true);
+    for (const wire::Member& process : call.enclosed<wire::Member>()) declare_dead(process);
   } else if (request == Request::restore) {
     restore(call);
   } else if (request == Request::report) {
     Seat* const seat = seat_for(greeting);
     auto report = wire::decode_view_report(call.report);
     if (seat == nullptr || !report || !seat->arbiter.job().holds(greeting.sender)) return;
+    strangers_since_.reset();
     // The spares of an earlier keeper need a moment to find this one.
     if (!seat->mandate.is_sure()) has_spares_until_ = now + time_for_a_spare;
     const bool is_pledge = watching(seat->mandate, [&] {
       return seat->mandate.take(greeting.sender, greeting.session, *report, now);
     });
-    if (is_pledge) seat->arbiter.take(greeting.sender, std::move(*report), now);
+    if (is_pledge && report->uses_views)
+      seat->arbiter.take(greeting.sender, std::move(*report), now);
   }
 }
 
@@ -191,10 +209,17 @@ void Desk::restore(const wire::Letter& call) {
   if (Seat* const seat = seat_for(call.greeting.sender.run)) seat->mandate.note_lost_entries();
 }
 
-void Desk::note_death(const wire::Member& process, bool is_operators_word) {
+void Desk::note_end(const wire::Member& process, bool is_to_be_retired) {
   Seat* const seat = seat_for(process.run);
   if (seat == nullptr) return;
-  seat->mandate.note_death(process, is_operators_word);
+  seat->mandate.note_end(process);
+  if (is_to_be_retired) seat->arbiter.note_crash(process);
+}
+
+void Desk::declare_dead(const wire::Member& process) {
+  Seat* const seat = seat_for(process.run);
+  if (seat == nullptr) return;
+  seat->mandate.declare_dead(process);
   seat->arbiter.note_crash(process);
 }
 
@@ -230,13 +255,25 @@ std::vector<wire::Member> Desk::doubts(Clock::time_point now) const {
 void Desk::note_call(const wire::Member& process, bool has_answered, Clock::time_point now) {
   Seat* const seat = seat_for(process.run);
   if (seat == nullptr) return;
-  seat->mandate.note_call(process, has_answered, now);
+  seat->mandate.note_call(process, has_answered);
   if (has_answered) seat->arbiter.note_answer(process, now);
 }
 
 bool Desk::is_followed(Clock::time_point now) const {
   return std::ranges::any_of(
       seats_, [now](const auto& seat) { return seat.second.mandate.is_followed(now); });
+}
+
+std::uint8_t Desk::following(Clock::time_point now) const {
+  if (settings_.is_launchers) return full_following;
+  std::size_t heard = 0;
+  for (const Job& job : log_.newest_jobs()) {
+    const auto seat = seats_.find(job.run());
+    if (seat == seats_.end()) continue;
+    if (seat->second.mandate.is_followed(now)) return full_following;
+    heard += seat->second.mandate.heard_ranks(now);
+  }
+  return std::min<std::size_t>(heard, full_following - 1);
 }
 
 bool Desk::may_announce(const Job& job) const {

@@ -29,8 +29,8 @@ class Desk {
   wire::Letter answer(const wire::Greeting& greeting, Clock::time_point now);
   /// A call that `answer` has accepted, with its report.
   void take(const wire::Letter& call, Clock::time_point now);
-  /// The process has certainly ended.
-  void note_crash(const wire::Member& process) { note_death(process, false); }
+  /// Its lifeline shows that the process has crashed or closed.
+  void note_end(const wire::Member& process, bool is_to_be_retired);
   /// Catches up with the log, and makes the entries that are due.
   void decide(Clock::time_point now);
 
@@ -45,6 +45,8 @@ class Desk {
   [[nodiscard]] std::uint64_t news() const { return log_.length() + turns_of_events_; }
   /// By the ranks of any job.
   [[nodiscard]] bool is_followed(Clock::time_point now) const;
+  /// Whether the only ranks that have called for some time have a log that differs from this one.
+  [[nodiscard]] bool is_obsolete() const { return is_obsolete_; }
   [[nodiscard]] bool may_announce(const Job& job) const;
   [[nodiscard]] const Log& log() const { return log_; }
 
@@ -68,10 +70,12 @@ class Desk {
   /// Whether the caller's entries follow straight on from this keeper's.
   bool continues_log(const wire::Greeting& restore);
   void answer_rank(const wire::Greeting& greeting, wire::Letter& answer, Clock::time_point now);
+  void note_stranger(Clock::time_point now);
   void take_offer(std::uint64_t index, const Entry& entry, Clock::time_point now);
   void restore(const wire::Letter& call);
   bool store(const Entry& entry);
-  void note_death(const wire::Member& process, bool is_operators_word);
+  void declare_dead(const wire::Member& process);
+  [[nodiscard]] std::uint8_t following(Clock::time_point now) const;
   /// Runs `step`, and counts any change that it makes to what the ranks are told.
   template <typename Step>
   auto watching(const Mandate& mandate, Step step);
@@ -81,6 +85,10 @@ class Desk {
   DeskSettings settings_;
   Clock::time_point has_spares_until_{};
   std::uint64_t turns_of_events_ = 0;
+  /// When the present run of reports that fit no log began, and how long the log was then.
+  std::optional<Clock::time_point> strangers_since_;
+  std::uint64_t length_at_strangers_ = 0;
+  bool is_obsolete_ = false;
   std::map<wire::Run, Seat> seats_;
   std::map<wire::Run, Delivery> deliveries_;
 };

@@ -41,8 +41,10 @@ void Follower::note_end(const wire::Greeting& notice) {
   // One that was never sure has decided nothing, so what it has inherited passes on.
   if (notice.verdict == wire::Verdict::not_yet) next_legacy_ = legacy_;
   if (notice.verdict != wire::Verdict::accepted) return;
-  const bool was_spared = notice.sender.endpoint.address == self_.endpoint.address;
-  next_legacy_ = {notice.session, notice.target_life, was_spared, notice.job_size,
+  // Until its own entry is settled, no other rank need ever have heard of this process.
+  const bool was_anchor =
+      notice.sender.endpoint.address != self_.endpoint.address && settled_.holds(self_);
+  next_legacy_ = {notice.session, notice.target_life, was_anchor, notice.job_size,
                   next_legacy_.spared_host};
 }
 

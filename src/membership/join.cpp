@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "bootstrap/directory/private_folder.hpp"
+#include "bootstrap/environment.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/launched.hpp"
 #include "bootstrap/secret.hpp"
@@ -44,6 +46,7 @@ class LogRegistry final : public bootstrap::Registry {
 
   std::optional<wire::Endpoint> keeper(const Joiner& joiner) override {
     if (uses_folder(options_)) return std::nullopt;
+    if (joiner.self.generation > 0 && storage_->keeper().port != 0) return storage_->keeper();
     bootstrap::Endpoints endpoints;
     for (const HostSlot& place : parse_keeper_places(options_.keeper)) {
       for (const wire::Endpoint& at : resolver_.look_up(place.host).endpoints)
@@ -180,12 +183,26 @@ std::string with_first(const std::string& address, const std::string& addresses)
   return list;
 }
 
+/// A launcher's keeper is never replaced, and so needs no pledges.
+bool has_a_keeper_by_itself(const Options& options) try {
+  if (!has_log(options) || options.size == 1) return false;
+  const std::string keeper =
+      uses_folder(options)
+          ? bootstrap::PrivateFolder(options.job_dir).read(keeper_file).value_or("")
+          : options.keeper;
+  return !keeper.empty() && !keeper.ends_with(or_no_keeper) &&
+         bootstrap::launchers_variable(bootstrap::called_at_variable).empty();
+} catch (const Exception&) {
+  return false;  // A quicker rank may have removed the folder already.
+}
+
 bootstrap::Membership join_as_rank(const Options& options) {
   LogRegistry registry(options);
   bootstrap::Membership membership =
       bootstrap::join_with(options, has_log(options) ? &registry : nullptr);
   if (options.spare) note_taken_by_spare(options);
   membership.entries = registry.entries_of(membership.roster);
+  membership.owes_a_pledge = has_a_keeper_by_itself(options);
   return membership;
 }
 

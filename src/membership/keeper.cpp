@@ -22,17 +22,24 @@ constexpr std::chrono::milliseconds busy_period{4};
 constexpr std::chrono::milliseconds doubt_period{400};
 constexpr std::chrono::milliseconds mending_period{250};
 
+/// From its address, as far as a call can tell.
+bool is_gone(const wire::Member& process, const bootstrap::Outcome& call) {
+  const bool has_answered = call.result == bootstrap::Result::answered;
+  return has_answered ? call.message.greeting.sender.life != process.life : !call.refusals.empty();
+}
+
 }  // namespace
 
 Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSettings& settings)
     : launch_(std::move(launch)),
       is_launchers_(settings.is_launchers),
+      retires_the_crashed_(settings.looks_for_crashes),
       folder_(uses_folder(launch_) ? std::make_shared<KeptFolder>(launch_.job_dir, storage)
                                    : nullptr),
       desk_(folder_ ? folder_ : std::move(storage), bootstrap::random_value<std::uint64_t>() | 1,
             {settings.replacement_time, settings.is_launchers, settings.min_ranks,
              std::bind_front(&bootstrap::Interfaces::owns, bootstrap::Interfaces())}) {
-  if (settings.looks_for_crashes) lifelines_.emplace();
+  if (retires_the_crashed_ || !is_launchers_) lifelines_.emplace();
   std::uint16_t port = settings.port;
   const bootstrap::Interfaces interfaces;
   const bool is_named = !launch_.interface.empty();
@@ -52,6 +59,8 @@ Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSet
     publish_address();  // The job is then founded through this keeper, which makes that sure.
   }
 }
+
+std::uint16_t Keeper::port() const { return bootstrap::local_endpoint(listener_).port; }
 
 /// The launcher's own log cannot be an old copy, so others may write to it directly.
 std::string Keeper::published_address() const {
@@ -110,9 +119,13 @@ void Keeper::call(const wire::Member& process, bootstrap::CallHandler handler) {
 
 /// A proxy on the way may have ended the lifeline, so the rank's port must refuse a call too.
 void Keeper::look_for_crashes() {
-  for (const wire::Member& process : lifelines_->find_the_dead()) {
-    call(process, [this, process](const bootstrap::Outcome& outcome) {
-      if (!outcome.refusals.empty()) desk_.note_crash(process);
+  for (const Lifelines::End& end : lifelines_->find_ends()) {
+    if (end.has_closed) {
+      desk_.note_end(end.process, /*is_to_be_retired=*/false);
+      continue;
+    }
+    call(end.process, [this, end](const bootstrap::Outcome& outcome) {
+      if (is_gone(end.process, outcome)) desk_.note_end(end.process, retires_the_crashed_);
       was_called_ = true;
     });
   }
@@ -126,8 +139,7 @@ void Keeper::look_into_doubts() {
     call(process, [this, process](const bootstrap::Outcome& outcome) {
       next_calls_[process.life] = Clock::now() + doubt_period;
       const std::uint64_t life = outcome.message.greeting.sender.life;
-      const bool is_another = outcome.result == bootstrap::Result::answered && life != process.life;
-      if (is_another || !outcome.refusals.empty()) {
+      if (is_gone(process, outcome)) {
         desk_.note_call(process, /*has_answered=*/false, Clock::now());
       } else if (life == process.life && !outcome.is(wire::Verdict::joining)) {
         desk_.note_call(process, /*has_answered=*/true, Clock::now());
@@ -138,7 +150,7 @@ void Keeper::look_into_doubts() {
 
 void Keeper::mend_folder() {
   next_mending_ = Clock::now() + mending_period;
-  if (!folder_->mend()) return;
+  if (!folder_->mend(is_launchers_ || desk_.is_followed(Clock::now()))) return;
   const std::string named =
       bootstrap::PrivateFolder(launch_.job_dir).read(keeper_file).value_or("");
   if (named == published_address()) return;

@@ -44,6 +44,10 @@ class Keeper {
   /// Serves for a few hundredths of a second. Throws if the log or the secret cannot be read, and
   /// may be called again afterwards.
   void take_turn();
+  /// Whether the job has gone on with another keeper, and without entries that this one has made.
+  /// A new keeper in its place can learn the log from the ranks, unless a folder has those too.
+  [[nodiscard]] bool is_obsolete() const { return !folder_ && desk_.is_obsolete(); }
+  [[nodiscard]] std::uint16_t port() const;
 
  private:
   /// It waits for the secret, which in a job folder is made by the first rank.
@@ -69,6 +73,7 @@ class Keeper {
 
   Options launch_;
   bool is_launchers_;
+  bool retires_the_crashed_;
   std::shared_ptr<KeptFolder> folder_;  ///< Null if the job has none.
   Clock::time_point next_mending_{};
   bool is_unrivalled_ = false;  ///< The folder names another keeper, which is not there.

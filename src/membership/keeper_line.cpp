@@ -22,6 +22,8 @@ using namespace std::chrono_literals;
 constexpr auto hotline_timeout = 400ms;
 constexpr auto pause_after_a_refusal = 10s;
 constexpr auto time_to_become_sure = 2s;
+constexpr auto search_period = 1s;
+constexpr unsigned most_vain_looks = 3;
 
 }  // namespace
 
@@ -117,12 +119,15 @@ void KeeperLine::note_standing(wire::KeepersWord::Standing standing) {
   using enum wire::KeepersWord::Standing;
   if (standing == sure) {
     sure_at_ = answered_at_;
+    vain_looks_ = 0;
     return next_look_.reset();
   }
   if (!next_look_) next_look_ = Clock::now() + time_to_become_sure;
   if (Clock::now() < *next_look_) return;
   next_look_.reset();
   if (standing == cut_off) return pass_over();
+  // Ranks may differ in where they last found a sure keeper, and must all meet at one in the end.
+  if (answered_at_ == sure_at_ && ++vain_looks_ >= most_vain_looks) sure_at_ = {};
   tried_first_ = sure_at_;
   must_look_ = true;
 }
@@ -160,6 +165,8 @@ wire::Letter KeeperLine::call(wire::Letter letter, std::vector<wire::Member> rel
     drop_hotline();
     drop_quiet_line();
   }
+  // The last keeper must not take this process's end for that of a follower.
+  if (life != 0 && std::exchange(last_life_, life) != life) lifeline_.let_go();
   if (!outcome.is(wire::Verdict::accepted) && !outcome.is(wire::Verdict::lost)) {
     throw KeeperUnreachable(fmt::format(
         "the job's keeper does not answer ({}): check that it runs, {}and that its host lets calls "
@@ -264,11 +271,35 @@ wire::Letter KeeperLine::send(wire::Letter letter, std::vector<wire::Member> rel
   return call(std::move(letter), std::move(relays));
 }
 
+bool KeeperLine::find_a_better_keeper(std::uint8_t following) {
+  if (following == full_following || Clock::now() < next_search_) return false;
+  const std::uint8_t present = following;
+  must_look_ = true;  // A job folder may name another by now.
+  for (const wire::Endpoint& other : resolve()) {
+    if (other == answered_at_) continue;
+    rpc_.call({other}, make_request(Request::inquire, 0), hotline_timeout + call_times_[0],
+              [&, other](const bootstrap::Outcome& outcome) {
+                const std::uint8_t theirs = outcome.message.greeting.is_retry;
+                if (!outcome.is(wire::Verdict::accepted) || theirs <= following) return;
+                following = theirs;
+                tried_first_ = other;
+              });
+  }
+  while (rpc_.has_calls() && following != full_following) rpc_.wait(Clock::now() + 50ms);
+  rpc_.abandon_calls();
+  next_search_ = Clock::now() + search_period;
+  return must_look_ = following > present;
+}
+
 wire::Letter KeeperLine::ask(Request request, std::uint64_t index, std::string report,
-                             Relays relays) {
+                             const Relays& relays, const wire::Run& run) {
   wire::Letter letter = make_request(request, index, keepers_life_, std::move(report));
   letter.greeting.target_rank = letter.greeting.job_size = relays.job_size;
-  wire::Letter answer = send(std::move(letter), std::move(relays.members));
+  letter.greeting.sender.run = run;
+  wire::Letter answer = send(letter, relays.members);
+  const bool is_a_question = request != Request::offer && request != Request::declare_dead;
+  if (is_a_question && find_a_better_keeper(answer.greeting.is_retry))
+    answer = send(letter, relays.members);
   const std::uint64_t life = answer.greeting.sender.life;
   const std::uint64_t earlier = std::exchange(keepers_life_, life);
   if (earlier != 0 && life != earlier) throw KeeperRestarted(answered_at_);

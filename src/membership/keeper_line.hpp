@@ -52,9 +52,10 @@ class KeeperLine {
   wire::Letter call(wire::Letter letter, std::vector<wire::Member> relays = {});
   /// The same, but it tries the hotline first.
   wire::Letter send(wire::Letter letter, std::vector<wire::Member> relays = {});
-  /// As `send`, but it throws `KeeperRestarted` if another keeper answers than before.
+  /// As `send`, but it throws `KeeperRestarted` if another keeper answers than before. Of
+  /// several keepers, it asks the one that the ranks follow.
   wire::Letter ask(Request request, std::uint64_t index, std::string report = {},
-                   Relays relays = {});
+                   const Relays& relays = {}, const wire::Run& run = {});
   /// Where the keeper last answered a direct call. All zeros if it has not.
   [[nodiscard]] const wire::Endpoint& answered_at() const { return answered_at_; }
   /// How long a call takes, at least.
@@ -62,8 +63,8 @@ class KeeperLine {
   /// Of the keeper that has just answered. Calls stay with one that is sure. Otherwise they look
   /// for another now and then, all ranks in the same order.
   void note_standing(wire::KeepersWord::Standing standing);
-  /// The next call tries every other address before the one that last answered.
-  void pass_over();
+  /// For a process that a sure keeper there has just let in.
+  void begin_at(const wire::Endpoint& keeper) { tried_first_ = sure_at_ = keeper; }
 
   /// Tries to open one, if there is none and the keeper has just accepted a direct call.
   void keep_hotline();
@@ -85,6 +86,10 @@ class KeeperLine {
   void read_quiet_line();
   void drop_quiet_line();
   void read_folder();
+  /// The next call tries every other address before the one that last answered.
+  void pass_over();
+  /// If another has a larger following than the one that has just answered, calls go there next.
+  bool find_a_better_keeper(std::uint8_t following);
   bootstrap::Endpoints resolve();
 
   std::string addresses_;
@@ -99,9 +104,12 @@ class KeeperLine {
   bool must_look_ =
       true;  ///< The next request goes by a call, and to addresses that are read anew.
   std::optional<Clock::time_point> next_look_;
+  unsigned vain_looks_ = 0;
+  Clock::time_point next_search_{};
   std::array<Clock::duration, 2> call_times_{};
   wire::Run run_{};                ///< Of the last caller.
   std::uint64_t direct_life_ = 0;  ///< The keeper that answered the last call, if directly.
+  std::uint64_t last_life_ = 0;    ///< The last that has answered by any route.
   Lifeline lifeline_;
   std::optional<Hotline> hotline_, quiet_line_;
   bool wants_a_quiet_line_ = false;

@@ -1,5 +1,7 @@
 #include "membership/kept_folder.hpp"
 
+#include <utility>
+
 namespace landfall::membership {
 
 using namespace std::chrono_literals;
@@ -13,16 +15,41 @@ std::vector<Entry> KeptFolder::read(std::uint64_t from) {
   return entries;
 }
 
-bool KeptFolder::mend() {
+bool KeptFolder::mend_the_name(bool is_job_running) {
   const std::optional<std::string> token = folder_.read("token");
-  if (!token_) token_ = token;
-  if (!token || token != token_) return false;
+  if (token && naming_files_.try_emplace("token", *token).first->second != *token) return false;
+  std::vector<std::string> lost;
+  // A folder that has `size` counts as whole, so that is last.
+  for (const char* const name : {"secret", "token", "id", "started", "size"}) {
+    if (naming_files_.contains(name)) {
+      if (!folder_.has(name)) lost.emplace_back(name);
+    } else if (const auto text = folder_.read(name)) {
+      naming_files_[name] = *text;
+    }
+  }
+  const bool is_due = std::exchange(was_nameless_, !lost.empty()) && !lost.empty();
+  if (!is_due || !is_job_running || length_ == 0) return token.has_value();
+  // It shows a reader how long the log is.
+  files_->offer(length_ - 1, memory_->read(length_ - 1).front());
+  for (const std::string& name : lost) folder_.write_once(name, naming_files_[name]);
+  return folder_.read("token") == naming_files_["token"];
+}
 
-  // A backup lacks the newest entries, and a cleaner takes the oldest. It takes two looks, so that
-  // nothing is written to a folder in the middle of its removal.
-  const bool is_short =
-      length_ > 0 && !(folder_.has(file_of_entry(0)) && folder_.has(file_of_entry(length_ - 1)));
-  if (is_short && next_ == end_) {
+/// A backup lacks the newest entries, and a cleaner takes the oldest files, which may be any.
+bool KeptFolder::finds_a_gap() {
+  constexpr std::uint64_t entries_in_a_look = 16;
+  if (length_ == 0) return false;
+  for (auto left = std::min(length_, entries_in_a_look); left > 0; --left) {
+    inspected_ = (inspected_ + 1) % length_;
+    if (!folder_.has(file_of_entry(inspected_))) return true;
+  }
+  return !folder_.has(file_of_entry(0)) || !folder_.has(file_of_entry(length_ - 1));
+}
+
+bool KeptFolder::mend(bool is_job_running) {
+  if (!mend_the_name(is_job_running)) return false;
+  // It takes two looks, so that nothing is written to a folder in the middle of its removal.
+  if (next_ == end_ && finds_a_gap()) {
     next_ = 0;
     end_ = length_;
     return false;

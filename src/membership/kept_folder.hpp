@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "bootstrap/directory/private_folder.hpp"
@@ -19,16 +19,23 @@ class KeptFolder final : public Storage {
   std::vector<Entry> read(std::uint64_t from) override;
   void offer(std::uint64_t index, const Entry& entry) override;
 
-  /// Puts back some of what is missing. Returns false, and does nothing, if the folder is being
-  /// removed or has gone to another job since the first call.
-  bool mend();
+  /// Puts back some of what is missing. Returns false, and does nothing, if the folder may be in
+  /// the middle of its removal, or has gone to another job since the first call. The files that
+  /// name the job come back only while that runs, since the user may have cleared them for the
+  /// next.
+  bool mend(bool is_job_running);
 
  private:
+  bool mend_the_name(bool is_job_running);
+  bool finds_a_gap();
+
   bootstrap::PrivateFolder folder_;
   std::shared_ptr<Storage> files_;
   std::shared_ptr<Storage> memory_ = storage_for_keeper({});
   std::uint64_t length_ = 0;
-  std::optional<std::string> token_;
+  std::map<std::string, std::string> naming_files_;
+  bool was_nameless_ = false;
+  std::uint64_t inspected_ = 0;
   /// The entries that have yet to be offered again.
   std::uint64_t next_ = 0;
   std::uint64_t end_ = 0;

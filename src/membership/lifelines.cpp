@@ -7,9 +7,18 @@
 #include "os/socket.hpp"
 
 namespace landfall::membership {
+namespace {
+
+constexpr char mark = 0;
+constexpr char farewell = 1;
+
+}  // namespace
+
+Lifeline::~Lifeline() {
+  if (socket_ && ::send(socket_->get(), &farewell, 1, MSG_NOSIGNAL) != 1) let_go();
+}
 
 void Lifeline::renew(std::shared_ptr<os::Descriptor> socket) {
-  const char mark = 0;
   ::send(socket->get(), &mark, 1, MSG_NOSIGNAL);
   let_go();
   socket_ = std::move(socket);
@@ -17,6 +26,7 @@ void Lifeline::renew(std::shared_ptr<os::Descriptor> socket) {
 
 void Lifeline::let_go() {
   if (socket_) os::reset_on_close(*socket_);
+  socket_.reset();
 }
 
 Lifelines::Lifelines() : most_(bootstrap::descriptor_limit() / 4) {}
@@ -28,24 +38,25 @@ void Lifelines::hold(const wire::Member& process, std::shared_ptr<os::Descriptor
     held_.emplace(process.life, Held{process, std::move(socket)});
 }
 
-std::vector<wire::Member> Lifelines::find_the_dead() {
+std::vector<Lifelines::End> Lifelines::find_ends() {
   std::vector<pollfd> sockets;
   sockets.reserve(held_.size());
   for (const auto& [life, held] : held_) sockets.push_back({held.socket->get(), POLLIN, 0});
   ::poll(sockets.data(), sockets.size(), 0);
 
-  std::vector<wire::Member> dead;
+  std::vector<End> ends;
   auto next = held_.begin();
   for (const pollfd& socket : sockets) {
     const auto line = next++;
     if (socket.revents == 0) continue;
-    char mark = 0;
-    const ssize_t read = ::recv(socket.fd, &mark, 1, 0);
-    if (read == 0 && line->second.is_marked) dead.push_back(line->second.process);
+    char byte = mark;
+    const ssize_t read = ::recv(socket.fd, &byte, 1, 0);
+    if (byte == farewell || (read == 0 && line->second.is_marked))
+      ends.push_back({line->second.process, byte == farewell});
     line->second.is_marked = true;
-    if (read <= 0) held_.erase(line);
+    if (read <= 0 || byte == farewell) held_.erase(line);
   }
-  return dead;
+  return ends;
 }
 
 }  // namespace landfall::membership

@@ -20,6 +20,9 @@ Mandate::Mandate(const Job& job, std::uint64_t identity, Origin origin, OwnHost 
 
 bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire::ViewReport& report,
                    Clock::time_point now) {
+  // A replacement may have met a keeper that the founders have never needed.
+  const bool knows_another = report.keeper != identity_ && report.term > 0;
+  has_had_a_keeper_ |= report.uses_views ? knows_another : sender.generation == 0;
   if (report.keeper != identity_ && report.term >= term_) {
     // That keeper may have taken over, so this one must win the ranks anew.
     term_ = report.term + 1;
@@ -31,50 +34,45 @@ bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire:
   const bool is_used_up = report.legacy.term < sure_term_;
   pledges_[sender.life] = {length, now, is_used_up ? wire::Legacy{} : report.legacy};
   for (const Rank rank : report.closed) {
-    if (job_.is_held_since(rank, report.changes)) closed_.insert(job_.roster()[rank].life);
+    if (job_.is_held_since(rank, report.changes)) ended_.insert(job_.roster()[rank].life);
   }
   if (is_sure_) review();
   return true;
 }
 
-void Mandate::note_lost_entries() {
-  if (origin_ == Origin::storage) origin_ = Origin::ranks;
-}
-
-void Mandate::note_death(const wire::Member& process, bool is_operators_word) {
-  (is_operators_word ? declared_dead_ : crashed_).insert(process.life);
+void Mandate::declare_dead(const wire::Member& process) {
+  declared_dead_.insert(process.life);
   // The operator names a rank, and so speaks of its earlier processes too.
-  for (const wire::Member& anchor : is_operators_word ? anchors_ : Roster{}) {
-    if (anchor.rank == process.rank && process.supersedes(anchor))
-      declared_dead_.insert(anchor.life);
+  for (const Roster* const earlier : {&anchors_, &spared_}) {
+    for (const wire::Member& each : *earlier) {
+      if (each.rank == process.rank && process.supersedes(each)) declared_dead_.insert(each.life);
+    }
   }
 }
 
-void Mandate::note_call(const wire::Member& process, bool has_answered, Clock::time_point now) {
-  if (!has_answered) return void(refused_.insert(process.life));
-  refused_.erase(process.life);
-  answered_at_[process.life] = now;
+void Mandate::note_call(const wire::Member& process, bool has_answered) {
+  (has_answered ? answered_ : refused_).insert(process.life);
+  if (has_answered) refused_.erase(process.life);
 }
 
-/// A refusal may be a firewall's, and a restart may be a guess, so it takes both.
 bool Mandate::is_dead(const wire::Member& process) const {
   const std::uint64_t life = process.life;
   const bool has_finished = job_.roster()[process.rank].life == life && !job_.holds(process);
-  return has_finished || closed_.contains(life) || crashed_.contains(life) ||
-         declared_dead_.contains(life) || (refused_.contains(life) && given_up_.contains(life));
+  return has_finished || ended_.contains(life) || declared_dead_.contains(life);
 }
 
 /// Of a rank that reports, and whose last call has timed out.
 Clock::duration Mandate::longest_silence() const { return idle_report_period(job_.size()) + 3s; }
 
-bool Mandate::is_heard(const wire::Member& anchor, Clock::time_point now) const {
-  const Clock::time_point due = now - longest_silence();
-  if (!job_.holds(anchor) || is_dead(anchor)) return false;
-  if (const auto pledge = pledges_.find(anchor.life); pledge != pledges_.end())
-    return pledge->second.heard_at > due;
-  // It reports only once its program has asked for a view.
-  const auto answer = answered_at_.find(anchor.life);
-  return !job_.is_in_view(anchor) && answer != answered_at_.end() && answer->second > due;
+bool Mandate::is_heard(const wire::Member& process, Clock::time_point now) const {
+  const auto pledge = pledges_.find(process.life);
+  return pledge != pledges_.end() && now - pledge->second.heard_at < longest_silence() &&
+         job_.holds(process) && !is_dead(process);
+}
+
+bool Mandate::knows_the_holders(const wire::Member& process) const {
+  const auto pledge = pledges_.find(process.life);
+  return pledge != pledges_.end() && pledge->second.length >= job_.length_at_last_change();
 }
 
 bool Mandate::are_anchors_dead() const {
@@ -85,33 +83,51 @@ bool Mandate::has_an_anchor() const {
   return std::ranges::any_of(anchors_, std::bind_front(&Job::holds, &job_));
 }
 
-bool Mandate::spans_two_other_hosts() const {
+/// A successor can do without a host that has no anchor, but that host cannot do without the
+/// others. That is too high a price if there is only one other, or if most ranks are here. Only the
+/// log may decide it, so that an anchor which has reported the log knows the answer too.
+bool Mandate::can_spare_its_host() const {
   std::set<wire::HostAddress> others;
+  int elsewhere_over_here = 0;
   for (const wire::Member& holder : job_.holders()) {
-    if (!is_own_(holder.endpoint.address)) others.insert(holder.endpoint.address);
-    if (others.size() == 2) return true;
+    const bool is_here = is_own_(holder.endpoint.address);
+    elsewhere_over_here += is_here ? -1 : 1;
+    if (!is_here && others.size() < 2) others.insert(holder.endpoint.address);
   }
-  return false;
+  return others.size() == 2 && elsewhere_over_here >= 0;
 }
 
-/// The keeper's host is left out, so that a successor can do without it. That is not done in a job
-/// with only one other host, which could then not outlive that one.
 void Mandate::choose_anchors() {
-  anchors_ = job_.holders();
+  const bool spares = origin_ != Origin::launcher && can_spare_its_host();
+  anchors_.clear();
+  spared_.clear();
+  for (const wire::Member& holder : job_.holders()) {
+    if (is_dead(holder)) continue;
+    (spares && is_own_(holder.endpoint.address) ? spared_ : anchors_).push_back(holder);
+  }
   anchored_at_ = job_.changes();
+  spared_host_ = spared_.empty() ? wire::HostAddress{} : spared_.back().endpoint.address;
+}
+
+/// A later keeper needs the pledge of every anchor, and so learns all that any one of them has.
+void Mandate::renew_anchors() {
+  if (anchored_at_ != job_.changes() &&
+      std::ranges::any_of(anchors_, std::bind_front(&Mandate::knows_the_holders, this)))
+    choose_anchors();
+  if (!are_anchors_dead()) return;
+  anchors_ = std::exchange(spared_, {});
   spared_host_ = {};
-  if (origin_ == Origin::launcher || !spans_two_other_hosts()) return;
-  std::erase_if(anchors_, [this](const wire::Member& holder) {
-    if (is_own_(holder.endpoint.address)) spared_host_ = holder.endpoint.address;
-    return is_own_(holder.endpoint.address);
-  });
+  if (are_anchors_dead()) choose_anchors();
 }
 
 /// One witness would show that the log was whole when the last keeper ended. It takes most of them
-/// to show that no other keeper has inherited it since, or half if the rest are dead.
+/// to show that no other keeper has inherited it since, or half if the rest are gone.
 bool Mandate::has_witnesses(const Roster& pledged, const Roster& missing) const {
-  const bool are_the_rest_dead =
-      std::ranges::all_of(missing, std::bind_front(&Mandate::is_dead, this));
+  // A refusal may be a firewall's, but not if that very host has called with a successor.
+  const bool are_the_rest_gone = std::ranges::all_of(missing, [this](const wire::Member& each) {
+    return is_dead(each) ||
+           (refused_.contains(each.life) && succeeded_on_its_host_.contains(each.life));
+  });
   std::map<std::uint64_t, std::uint64_t> witnesses;
   std::vector<wire::Legacy> of_anchors;
   for (const wire::Member& holder : pledged) {
@@ -120,10 +136,10 @@ bool Mandate::has_witnesses(const Roster& pledged, const Roster& missing) const 
       continue;
     ++witnesses[legacy.digest];
     // Without one of its anchors, they could all have made another keeper sure.
-    if (legacy.was_spared == 0 || are_the_rest_dead) of_anchors.push_back(legacy);
+    if (legacy.was_anchor != 0) of_anchors.push_back(legacy);
   }
   return std::ranges::any_of(of_anchors, [&](const wire::Legacy& legacy) {
-    return 2 * witnesses[legacy.digest] + (are_the_rest_dead ? 1 : 0) > legacy.holders;
+    return 2 * witnesses[legacy.digest] + (are_the_rest_gone ? 1 : 0) > legacy.holders;
   });
 }
 
@@ -136,16 +152,17 @@ bool Mandate::were_left_behind(const Roster& pledged, const Roster& missing) con
   };
   const auto is_there = [&](const wire::Member& holder) { return holder.endpoint.address == host; };
   return host != wire::HostAddress{} && std::ranges::all_of(pledged, agrees) &&
-         std::ranges::all_of(missing, is_there);
+         std::ranges::all_of(missing, is_there) && !std::ranges::all_of(pledged, is_there);
 }
 
 void Mandate::count_pledges() {
   Roster pledged;
   Roster missing;
   for (const wire::Member& holder : job_.holders()) {
-    if (pledges_.contains(holder.life)) {
+    // A rank that has yet to hear who the holders are could vouch for others to the next keeper.
+    if (knows_the_holders(holder)) {
       pledged.push_back(holder);
-    } else if (!closed_.contains(holder.life)) {
+    } else if (!ended_.contains(holder.life)) {
       missing.push_back(holder);
     }
   }
@@ -173,14 +190,14 @@ void Mandate::settle() {
   const auto has_it = [this](const wire::Member& anchor) {
     return job_.holds(anchor) && pledges_.contains(anchor.life);
   };
-  if (std::ranges::none_of(anchors_, has_it) && !are_anchors_dead()) return;
-  settled_ = held;
-  if (anchored_at_ != job_.changes()) choose_anchors();
+  if (std::ranges::any_of(anchors_, has_it)) settled_ = held;
 }
 
 void Mandate::review() {
   if (!is_sure_) count_pledges();
-  if (is_sure_ && origin_ != Origin::launcher) settle();
+  if (!is_sure_ || origin_ == Origin::launcher) return;
+  renew_anchors();
+  settle();
 }
 
 std::optional<Entry> Mandate::permit(std::optional<Entry> decision, Clock::time_point now) {
@@ -208,16 +225,22 @@ std::optional<Entry> Mandate::permit(std::optional<Entry> decision, Clock::time_
   return std::nullopt;
 }
 
-/// Ranks that use no views never pledge, and their fences alone keep an old process out. But the
-/// log may be a copy from before the first view. A rank that has had one would soon report that,
-/// once calls get through to its host.
-bool Mandate::has_had_no_views(Clock::time_point now) {
-  const auto is_in_reach = [this](const wire::Member& holder) {
-    return is_dead(holder) || refused_.contains(holder.life) ||
-           answered_at_.contains(holder.life) || pledges_.contains(holder.life);
+/// The founders of a job that began without a keeper pledge only once they use views, and until
+/// then their fences alone keep an old process out. But the log may be an early copy. A rank that
+/// has had a keeper would soon report that, once calls get through to its host.
+bool Mandate::is_unkept(Clock::time_point now) {
+  const auto has_spoken = [this](const wire::Member& holder) {
+    return answered_.contains(holder.life) || pledges_.contains(holder.life);
   };
-  if (origin_ != Origin::storage || term_ > 1) return false;
-  if (!all_reached_at_ && std::ranges::all_of(job_.holders(), is_in_reach)) all_reached_at_ = now;
+  const auto is_in_reach = [&](const wire::Member& holder) {
+    return has_spoken(holder) || is_dead(holder) || refused_.contains(holder.life);
+  };
+  if (has_had_a_keeper_ || was_sure() || job_.view().number > 0) return false;
+  const Roster holders = job_.holders();
+  if (!all_reached_at_ && std::ranges::all_of(holders, is_in_reach) &&
+      std::ranges::any_of(holders, has_spoken)) {
+    all_reached_at_ = now;
+  }
   return now - all_reached_at_.value_or(now) > longest_silence();
 }
 
@@ -227,33 +250,47 @@ bool Mandate::admit(const Entry& entry, Clock::time_point now) {
   for (const wire::Member& member : entry.members) {
     const bool is_about_a_holder = entry.kind != Entry::Kind::abort && member.run == job_.run() &&
                                    member.rank < job_.size() && job_.is_held(member.rank);
-    if (is_about_a_holder) going.insert(job_.roster()[member.rank].life);
+    if (!is_about_a_holder) continue;
+    const wire::Member& holder = job_.roster()[member.rank];
+    going.insert(holder.life);
+    if (entry.kind == Entry::Kind::replace && member.endpoint.address == holder.endpoint.address)
+      succeeded_on_its_host_.insert(holder.life);
   }
-  given_up_.insert(going.begin(), going.end());
   review();
 
-  if (job_.view().number == 0 && (is_sure_ || has_had_no_views(now))) return true;
   const auto stays = [&](const wire::Member& anchor) {
     return !going.contains(anchor.life) && is_heard(anchor, now);
   };
-  const auto is_gone = [&](const wire::Member& anchor) {
-    return is_dead(anchor) || refused_.contains(anchor.life);
-  };
-  const bool is_harmless = going.empty() || std::ranges::any_of(anchors_, stays) ||
-                           std::ranges::all_of(anchors_, is_gone) ||
-                           going.size() == job_.holders().size();
-  if (is_sure_ && is_harmless) return true;
+  const bool leaves_no_work =
+      entry.kind == Entry::Kind::abort || job_.is_done() || going.size() == job_.holders().size();
+  was_unkept_ = is_unkept(now);
+  if (was_unkept_ ||
+      (is_sure_ && (leaves_no_work || are_anchors_dead() || std::ranges::any_of(anchors_, stays))))
+    return true;
   doubts_until_ = now + 1s;
   return false;
 }
 
-std::vector<wire::Member> Mandate::doubts(Clock::time_point now) const {
-  if (now >= doubts_until_ && !(is_sure_ && is_held_back_)) return {};
-  Roster doubts = is_sure_ ? anchors_ : job_.holders();
-  std::erase_if(doubts, [&](const wire::Member& process) {
+Roster Mandate::unheard(Clock::time_point now) const {
+  Roster unheard = is_sure_ ? anchors_ : job_.holders();
+  std::erase_if(unheard, [&](const wire::Member& process) {
     return is_dead(process) || is_heard(process, now);
   });
-  return doubts;
+  return unheard;
+}
+
+std::vector<wire::Member> Mandate::doubts(Clock::time_point now) const {
+  return now < doubts_until_ ? unheard(now) : Roster{};
+}
+
+Backing Mandate::backing(Clock::time_point now) const {
+  if (origin_ == Origin::launcher || was_unkept_) return {};
+  return {is_sure_ ? anchored_at_ : 0, unheard(now)};
+}
+
+std::size_t Mandate::heard_ranks(Clock::time_point now) const {
+  return std::ranges::count_if(job_.roster(),
+                               [&](const wire::Member& each) { return is_heard(each, now); });
 }
 
 std::uint64_t Mandate::settled() const {
@@ -269,7 +306,7 @@ bool Mandate::is_followed(Clock::time_point now) const {
 /// Any rank obeys a fence. So one from a keeper that has been replaced would end healthy processes.
 bool Mandate::may_announce() const {
   const bool has_no_followers = term_ == 1 && pledges_.empty();
-  return has_no_followers || settled() >= job_.length_at_last_change();
+  return has_no_followers || was_unkept_ || settled() >= job_.length_at_last_change();
 }
 
 wire::KeepersWord Mandate::word() const {
@@ -277,7 +314,7 @@ wire::KeepersWord Mandate::word() const {
     return {.term = term_, .standing = awaits_a_member_ ? Standing::unsure : Standing::gathering};
   return {.term = term_,
           .settled = settled(),
-          .spared_host = anchored_at_ == job_.changes() || spans_two_other_hosts()
+          .spared_host = spared_.empty() || anchored_at_ == job_.changes() || can_spare_its_host()
                              ? spared_host_
                              : wire::HostAddress{},
           .standing = is_held_back_ ? Standing::cut_off : Standing::sure};

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "membership/job.hpp"
+#include "membership/storage.hpp"
 #include "wire/view_report.hpp"
 
 namespace landfall::membership {
@@ -21,13 +22,15 @@ using OwnHost = std::function<bool(const wire::HostAddress&)>;
 /// A rank *pledges* itself to one keeper at a time, in rising terms. A keeper becomes *sure* of its
 /// log from pledges. A view or a commit counts only once it is *settled*: the members have it, and
 /// one of them is an *anchor*, without whose pledge no later keeper could become sure.
+///
+/// An anchor that is gone from its address may have made another keeper sure first. So only an end
+/// that this keeper has witnessed, or the operator's word, does instead of a pledge.
 class Mandate {
  public:
   enum class Origin : std::uint8_t {
     launcher,  ///< No other keeper ever serves this job, so every entry is settled at once.
     founding,  ///< The job was founded by a call to this keeper.
-    storage,   ///< It has read the job's log, which may be an old copy.
-    ranks,     ///< Ranks have had to give it some of that.
+    storage,   ///< It has read the job's log, or been given it. That may be an old copy.
   };
 
   /// `job` must outlive this object.
@@ -37,11 +40,13 @@ class Mandate {
   /// pledge to this keeper. Nothing else may be acted on.
   bool take(const wire::Member& sender, std::uint64_t length, const wire::ViewReport& report,
             Clock::time_point now);
-  void note_lost_entries();
-  /// The process has certainly ended. If the operator says so, its pledge is not awaited either.
-  void note_death(const wire::Member& process, bool is_operators_word);
+  void note_lost_entries() { has_had_a_keeper_ = true; }
+  /// The process has crashed or closed, and this keeper was the last to which it reported.
+  void note_end(const wire::Member& process) { ended_.insert(process.life); }
+  /// On the operator's word.
+  void declare_dead(const wire::Member& process);
   /// The process has answered the keeper's call, or its host has refused that.
-  void note_call(const wire::Member& process, bool has_answered, Clock::time_point now);
+  void note_call(const wire::Member& process, bool has_answered);
   /// Takes in what has been noted, and the job as it is now.
   void review();
 
@@ -58,6 +63,8 @@ class Mandate {
   [[nodiscard]] const wire::HostAddress& spared_host() const { return spared_host_; }
   /// Whether it is sure, and an anchor still reports to it.
   [[nodiscard]] bool is_followed(Clock::time_point now) const;
+  [[nodiscard]] std::size_t heard_ranks(Clock::time_point now) const;
+  [[nodiscard]] Backing backing(Clock::time_point now) const;
   /// Whether ranks that have not asked may be told whom the log has ended.
   [[nodiscard]] bool may_announce() const;
   [[nodiscard]] wire::KeepersWord word() const;
@@ -71,16 +78,21 @@ class Mandate {
 
   [[nodiscard]] std::uint64_t settled() const;
   [[nodiscard]] bool is_dead(const wire::Member& process) const;
-  [[nodiscard]] bool is_heard(const wire::Member& anchor, Clock::time_point now) const;
+  [[nodiscard]] bool is_heard(const wire::Member& process, Clock::time_point now) const;
+  /// And is pledged to this keeper.
+  [[nodiscard]] bool knows_the_holders(const wire::Member& process) const;
   [[nodiscard]] bool are_anchors_dead() const;
   [[nodiscard]] bool has_an_anchor() const;
-  [[nodiscard]] bool spans_two_other_hosts() const;
+  [[nodiscard]] bool can_spare_its_host() const;
+  /// Those on which the keeper depends just now, and that it does not hear.
+  [[nodiscard]] Roster unheard(Clock::time_point now) const;
   [[nodiscard]] bool has_witnesses(const Roster& pledged, const Roster& missing) const;
   [[nodiscard]] bool were_left_behind(const Roster& pledged, const Roster& missing) const;
   [[nodiscard]] Clock::duration longest_silence() const;
-  bool has_had_no_views(Clock::time_point now);
+  bool is_unkept(Clock::time_point now);
   void count_pledges();
   void choose_anchors();
+  void renew_anchors();
   void settle();
 
   const Job& job_;
@@ -95,15 +107,17 @@ class Mandate {
   std::uint64_t settled_ = 0;
   Rank awaited_ = 0;
   Roster anchors_;
+  Roster spared_;  ///< The other holders at the time when the anchors were chosen.
   /// The job's `changes` when they were chosen, and the keeper's address if none of them is there.
   std::uint64_t anchored_at_ = 0;
   wire::HostAddress spared_host_{};
   Clock::time_point doubts_until_{};
   std::optional<Clock::time_point> all_reached_at_;
+  bool has_had_a_keeper_ = origin_ != Origin::storage;
+  bool was_unkept_ = false;  ///< At the last entry that was offered.
   // By life.
   std::map<std::uint64_t, Pledge> pledges_;
-  std::map<std::uint64_t, Clock::time_point> answered_at_;
-  std::set<std::uint64_t> closed_, crashed_, declared_dead_, refused_, given_up_;
+  std::set<std::uint64_t> ended_, declared_dead_, answered_, refused_, succeeded_on_its_host_;
 };
 
 }  // namespace landfall::membership

@@ -99,6 +99,22 @@ void enter(Joiner& joiner, Log& log, const Job& job, bool was_vacant) {
   if (!job.has_named(self.life)) leave_finished_job(joiner, log, job);
 }
 
+/// A keeper may have been replaced without knowing it. Its entry then counts for nothing, and this
+/// process must not fence anybody out on the strength of it.
+void await_backing(Joiner& joiner, Log& log, const Job& job) {
+  const std::uint64_t change = job.changed_at(joiner.self.rank);
+  insist(joiner, [&] {
+    for (Clock::duration pause = 2ms; log.storage().backing(job.run()).changes < change;
+         pause *= 2) {
+      log.refresh();
+      refuse_if_aborted(log);
+      if (!job.holds(joiner.self)) report_superseded(joiner.self.rank);
+      if (pause > log_period) throw EntryRefused();
+      joiner.rpc.wait_for(pause);
+    }
+  });
+}
+
 /// Makes the calls of a `RollCall`, and keeps it up with the log.
 class Takeover {
  public:
@@ -248,20 +264,13 @@ void insist(Joiner& joiner, const std::function<void()>& step) {
   for (;; joiner.rpc.wait_for(250ms)) {
     try {
       return step();
-    } catch (const EntryRefused&) {
-      if (Clock::now() < joiner.deadline()) continue;
-      give_up(
-          "the job's keeper does not let rank {} in. Either its host has been retired twice for "
-          "passing no data, with no commit since, or the keeper hears too few of the ranks to be "
-          "sure of its log. {}",
-          joiner.self.rank, advice_on_missing_ranks);
     } catch (const KeeperUnreachable&) {
       if (Clock::now() >= joiner.deadline()) throw;
     }
   }
 }
 
-Roster replace(Joiner& joiner, Log& log, const Job& job) {
+Roster replace(Joiner& joiner, Log& log, const Job& job) try {
   take_detours(joiner, job.roster());
   if (!joiner.is_verified && !inherit_cards(joiner, job))
     joiner.self.endpoint.address = choose_address(joiner, job);
@@ -273,8 +282,15 @@ Roster replace(Joiner& joiner, Log& log, const Job& job) {
     Takeover(joiner, log, job).make_contact();
   }
   enter(joiner, log, job, is_vacant);
+  await_backing(joiner, log, job);
   Takeover(joiner, log, job).run();
   return job.roster();
+} catch (const EntryRefused&) {
+  give_up(
+      "the job's keeper does not let rank {} in. Either its host has been retired twice for "
+      "passing no data, with no commit since, or the keeper hears too few of the ranks to be sure "
+      "of its log, as after a restart of the keeper. {}{}",
+      joiner.self.rank, advice_on_missing_ranks, name_the_unheard(log.storage(), job.run()));
 }
 
 }  // namespace landfall::membership

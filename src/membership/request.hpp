@@ -17,7 +17,12 @@ enum class Request : std::uint8_t {
   stay,          ///< The connection becomes a hotline.
   notice,        ///< From the keeper, on a hotline: there is news. See `Desk::notice`.
   declare_dead,  ///< The operator states that the processes in the report are dead.
+  inquire,       ///< The answer gives the `Backing` of the sender's job.
 };
+
+/// The answer to a read, a wait or an inquiry gives the keeper's *following* in `is_retry`: this if
+/// it is sure and hears an anchor, and otherwise the number of ranks that it hears, up to one less.
+inline constexpr std::uint8_t full_following = 255;
 
 /// `proof` is the keeper's identity in an offer. Otherwise it is the digest of the sender's log up
 /// to `index`.

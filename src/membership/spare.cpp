@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "bootstrap/directory/host_mark.hpp"
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/join/joiner.hpp"
@@ -87,36 +88,64 @@ std::optional<Rank> open_rank_of(const Job& job) {
   return open[bootstrap::random_value<std::uint32_t>() % open.size()];
 }
 
-std::string mark_of_spare(Rank rank) { return fmt::format("spare-for-{}", rank); }
+/// The notes by which spares agree on who starts a rank. They are in the job folder, or else on the
+/// spares' own host.
+class SpareMarks {
+ public:
+  SpareMarks(const Options& options, Rank rank) : options_(options), rank_(rank) {}
+
+  void note_taken() const {
+    uses_folder(options_) ? folder_.write_once(name_, "") : on_host(name_).leave();
+  }
+
+  [[nodiscard]] bool was_taken() const {
+    return uses_folder(options_) ? folder_.has(name_) : on_host(name_).exists();
+  }
+
+  /// True for one spare only.
+  [[nodiscard]] bool claim(std::uint64_t stage) const {
+    const std::string name = fmt::format("{}-in-{:016x}", name_, stage);
+    if (!uses_folder(options_)) return on_host(name).claim();
+    const std::string claim = bootstrap::make_secret_text();
+    folder_.write_once(name, claim);
+    return folder_.read(name) == claim;
+  }
+
+ private:
+  [[nodiscard]] bootstrap::HostMark on_host(const std::string& name) const {
+    return {bootstrap::with_name(secret_of(options_), options_.job_id, name), rank_};
+  }
+
+  const Options& options_;
+  Rank rank_;
+  bootstrap::PrivateFolder folder_{options_.job_dir};
+  std::string name_ = fmt::format("spare-for-{}", rank_);
+};
 
 /// The script of a rank that a spare has taken has ended, so it starts no process in later stages.
-/// Only in a job folder can another process found a stage in its place.
 std::optional<Rank> claim_for_stage(const Options& options, const History& log,
                                     std::uint64_t stage) {
-  if (!uses_folder(options) || log.jobs().empty()) return std::nullopt;
   std::set<Rank> replaced;
   for (const Job& job : log.jobs()) {
     for (const wire::Member& place : job.endings() > 0 ? job.roster() : Roster{}) {
       if (place.generation > 0) replaced.insert(place.rank);
     }
   }
-  const bootstrap::PrivateFolder folder(options.job_dir);
-  const std::string claim = bootstrap::make_secret_text();
   for (const Rank rank : replaced) {
-    if (!folder.has(mark_of_spare(rank))) continue;
-    const std::string name = fmt::format("{}-in-{:016x}", mark_of_spare(rank), stage);
-    folder.write_once(name, claim);
-    if (folder.read(name) == claim) return rank;
+    // Without a folder, the others look for it on the host where the last stage had it.
+    const Roster& last = log.jobs().back().roster();
+    const bool would_be_found =
+        uses_folder(options) ||
+        (rank < last.size() && bootstrap::Interfaces().owns(last[rank].endpoint.address));
+    const SpareMarks marks(options, rank);
+    if (would_be_found && marks.was_taken() && marks.claim(stage)) return rank;
   }
   return std::nullopt;
 }
 
 }  // namespace
 
-void note_taken_by_spare(const Options& options) {
-  if (uses_folder(options))
-    bootstrap::PrivateFolder(options.job_dir).write_once(mark_of_spare(options.rank), "");
-}
+void note_taken_by_spare(const Options& options) { SpareMarks(options, options.rank).note_taken(); }
 
 void exit_unneeded() {
   std::exit(EXIT_SUCCESS);  // NOLINT(concurrency-mt-unsafe): it is what the program would do

@@ -7,6 +7,7 @@
 
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/failure.hpp"
+#include "bootstrap/text.hpp"
 #include "membership/keeper_line.hpp"
 #include "membership/transcript.hpp"
 
@@ -17,6 +18,7 @@ using namespace std::chrono_literals;
 
 /// In a job folder each is a file, and a keeper serves nobody else while it reads them.
 constexpr std::size_t most_entries_in_a_read = 256;
+constexpr std::string_view entry_prefix = "log-";
 
 /// Reads entries through `at` until it has none, or one answer would be full.
 template <typename At>
@@ -88,13 +90,26 @@ class RemoteStorage final : public Storage {
     // free, and one look at that may come too early.
     repeats_ = std::exchange(last_index_, std::nullopt) == index ? repeats_ + 1 : 0;
     if (repeats_ > 3) {
-      line_.pass_over();
+      backing({});  // The answer shows whether the ranks follow another keeper.
       throw EntryRefused();
     }
     if (repeats_ > 1) std::this_thread::sleep_for(25ms);
     line_.ask(Request::offer, index, encode(entry), find_relays_());
     last_index_ = index;
   }
+
+  void declare_dead(const std::vector<wire::Member>& processes) override {
+    wire::Letter letter;
+    letter.enclose(processes);
+    line_.ask(Request::declare_dead, 0, std::move(letter.report), find_relays_());
+  }
+
+  Backing backing(const wire::Run& run) override {
+    const wire::Letter answer = line_.ask(Request::inquire, 0, {}, find_relays_(), run);
+    return {answer.greeting.session, answer.enclosed<wire::Member>()};
+  }
+
+  [[nodiscard]] wire::Endpoint keeper() const override { return line_.answered_at(); }
 
  private:
   KeeperLine line_;
@@ -115,7 +130,9 @@ class GuardedFolder final : public Storage {
         uses_views_(uses_views) {}
 
   std::vector<Entry> read(std::uint64_t from) override {
+    if (!least_length_) least_length_ = length_by_names();
     std::vector<Entry> entries = files_.read(from);
+    if (entries.empty() && from < *least_length_) entries = read_lost(from);
     for (const Entry& entry : entries) {
       if (entry.kind == Entry::Kind::view && !entry.members.empty())
         runs_with_views_.insert(entry.members[0].run);
@@ -133,13 +150,46 @@ class GuardedFolder final : public Storage {
     } catch (const EntryRefused&) {
       throw;
     } catch (const KeeperUnreachable&) {
-      if (needs_keeper(entry)) throw;
+      // This may be a copy from before the first view, of a job that has had many since.
+      const bool is_harmless = entry.kind == Entry::Kind::found || entry.kind == Entry::Kind::abort;
+      if (needs_keeper(entry) || !is_harmless) throw;
       files_.offer(index, entry);
     }
   }
 
+  void declare_dead(const std::vector<wire::Member>& processes) override {
+    reach_keeper_()->declare_dead(processes);
+  }
+
+  Backing backing(const wire::Run& run) override {
+    return keeper_ ? keeper_->backing(run) : Backing{};
+  }
+
  private:
-  /// Only ranks that use views have copies of the log, with which the entry could clash.
+  [[nodiscard]] std::uint64_t length_by_names() const {
+    std::uint64_t length = 0;
+    for (const std::string& name : folder_.names()) {
+      if (!name.starts_with(entry_prefix)) continue;
+      if (const auto index =
+              bootstrap::parse_number<std::uint64_t>(name.substr(entry_prefix.size())))
+        length = std::max(length, *index + 1);
+    }
+    return length;
+  }
+
+  /// A gap is not the log's end. An entry that was written there would fork the log.
+  std::vector<Entry> read_lost(std::uint64_t from) {
+    std::string problem = "its keeper has yet to get that from the ranks";
+    try {
+      if (auto entries = reach_keeper_()->read(from); !entries.empty()) return entries;
+    } catch (const KeeperUnreachable& error) {
+      problem = error.what();
+    }
+    throw KeeperUnreachable(fmt::format("the job folder {} has lost its file {}, and {}",
+                                        folder_.path(), file_of_entry(from), problem));
+  }
+
+  /// Ranks that use views have copies of the log, with which the entry could clash.
   [[nodiscard]] bool needs_keeper(const Entry& entry) const {
     return uses_views_ || std::ranges::any_of(entry.members, [this](const wire::Member& member) {
              return runs_with_views_.contains(member.run);
@@ -151,12 +201,21 @@ class GuardedFolder final : public Storage {
   std::function<std::unique_ptr<Storage>()> reach_keeper_;
   std::unique_ptr<Storage> keeper_;
   bool uses_views_;
+  std::optional<std::uint64_t> least_length_;
   std::set<wire::Run> runs_with_views_;
 };
 
 }  // namespace
 
-std::string file_of_entry(std::uint64_t index) { return fmt::format("log-{}", index); }
+std::string file_of_entry(std::uint64_t index) { return fmt::format("{}{}", entry_prefix, index); }
+
+std::string name_the_unheard(Storage& storage, const wire::Run& run) try {
+  std::vector<Rank> ranks;
+  for (const wire::Member& process : storage.backing(run).unheard) ranks.push_back(process.rank);
+  return ranks.empty() ? "" : ". The keeper does not hear " + bootstrap::name_ranks(ranks);
+} catch (const Exception&) {
+  return {};
+}
 
 std::shared_ptr<Storage> storage_in_folder(const std::string& path) {
   return std::make_shared<FolderStorage>(path);

@@ -15,6 +15,13 @@
 
 namespace landfall::membership {
 
+/// How far the ranks of a job stand behind its log.
+struct Backing {
+  /// No keeper can take over without so many of the job's changes of holders.
+  std::uint64_t changes = UINT64_MAX;
+  std::vector<wire::Member> unheard{};  ///< The processes whose word the keeper lacks.
+};
+
 /// Where the entries of a log are. It gives each index to one entry, for good.
 class Storage {
  public:
@@ -24,11 +31,21 @@ class Storage {
   virtual std::vector<Entry> read(std::uint64_t from) = 0;
   /// Stores `entry`, unless the index is taken. Only `read` shows whether it was.
   virtual void offer(std::uint64_t index, const Entry& entry) = 0;
+  /// Gives the operator's word to the keeper, if there is one.
+  virtual void declare_dead(const std::vector<wire::Member>&) {}
+  /// It is complete unless the entries went to a keeper that may have been replaced.
+  virtual Backing backing(const wire::Run&) { return {}; }
+  /// Where a keeper last answered a direct call. All zeros if none has.
+  [[nodiscard]] virtual wire::Endpoint keeper() const { return {}; }
 };
 
 inline constexpr const char* advice_on_missing_ranks =
     "The missing ranks may be working on with another keeper. Check their hosts, and once you know "
     "that their processes have ended, say so with `landfall retire --dead`";
+
+/// Such as ". The keeper does not hear ranks 0, 3", to follow that advice. Empty if that is not
+/// known.
+std::string name_the_unheard(Storage& storage, const wire::Run& run);
 
 /// The keeper has not answered. Unlike a storage's other failures, this one may pass.
 class KeeperUnreachable : public Exception {
@@ -70,8 +87,8 @@ bool uses_folder(const Options& options);
 bool has_log(const Options& options);
 /// That of the job which `options` name. Throws if the job has no log.
 /// Without a `secret`, it reads the secret file. `find_relays` is asked before each call to a
-/// keeper. If a job folder names a keeper that runs by itself, entries are offered to that. With
-/// `uses_views`, or once the log has a view, they are not written while it is down.
+/// keeper. If a job folder names a keeper that runs by itself, entries are offered to that. While
+/// it is down no holder is changed, and with `uses_views`, or once the job has a view, nothing is.
 std::shared_ptr<Storage> storage_of(
     const Options& options, const std::optional<wire::Secret>& secret = {},
     std::function<Relays()> find_relays = [] { return Relays{}; }, bool uses_views = false);

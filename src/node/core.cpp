@@ -171,6 +171,7 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
   bootstrap::begin_notes(membership.roster[membership.rank].life, /*is_alone=*/options.size == 1);
   try {
     const std::optional<wire::Endpoint> keeper = membership.keeper;
+    const bool owes_a_pledge = membership.owes_a_pledge;
     auto core = std::make_shared<Core>(options, std::move(membership), queue);
     core->observers_.start(options, metrics_listener);
     check_at_exit(core);
@@ -183,6 +184,7 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
         });
     core->loop.await_threads();
     if (keeper) relay_to_keeper(*core, *keeper);
+    if (owes_a_pledge) core->views.pledge(keeper);
     return core;
   } catch (const std::system_error& error) {
     throw Exception(ErrorCode::join_failed,

@@ -20,7 +20,8 @@ struct Header {
   Legacy legacy{};
   std::uint64_t keeper = 0;
   std::uint64_t term = 0;
-  std::uint32_t is_settling = 0;
+  std::uint16_t is_settling = 0;
+  std::uint16_t uses_views = 0;
   std::uint32_t call_ms = 0;
 };
 static_assert(sizeof(Header) == 120);
@@ -48,6 +49,7 @@ std::string encode(const ViewReport& report) {
                       report.keeper,
                       report.term,
                       report.is_settling,
+                      report.uses_views,
                       report.call_ms};
   std::string bytes;
   append(bytes, bytes_of(header));
@@ -77,7 +79,8 @@ std::optional<ViewReport> decode_view_report(std::string_view bytes) {
                     header.keeper,
                     header.term,
                     header.is_settling != 0,
-                    header.call_ms};
+                    header.call_ms,
+                    header.uses_views != 0};
 }
 
 }  // namespace landfall::wire

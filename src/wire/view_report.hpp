@@ -19,7 +19,7 @@ struct Legacy {
   // The entries with which the rank saw it end, or zeros. No rank can have relied on more.
   std::uint64_t length = 0;
   std::uint64_t digest = 0;
-  std::uint32_t was_spared = 0;  ///< Whether the rank was on a host with no anchors at that end.
+  std::uint32_t was_anchor = 0;  ///< Whether the rank knows that it was one at that end.
   std::uint32_t holders = 0;     ///< How many processes hold ranks after those.
   HostAddress spared_host{};     ///< From its last `KeepersWord`.
   std::uint64_t term = 0;        ///< Likewise.
@@ -67,6 +67,7 @@ struct ViewReport {
   std::uint64_t term = 0;     ///< Of that pledge.
   bool is_settling = false;   ///< It waits only for the others to hear of the newest view.
   std::uint32_t call_ms = 0;  ///< How long its calls to the keeper have lately taken.
+  bool uses_views = true;     ///< Until its program does, the report is only a pledge.
 
   bool operator==(const ViewReport&) const = default;
 };

@@ -21,7 +21,7 @@ class Callers {
       const wire::Letter letter = some_letter();
       if (desk_.answer(letter.greeting, now_).greeting.verdict == wire::Verdict::accepted)
         take(letter);
-      if (script_.one_in(16)) desk_.note_crash(some_member());
+      if (script_.one_in(16)) desk_.note_end(some_member(), /*is_to_be_retired=*/true);
       now_ += script_.pick<Clock::duration>({1ms, 100ms, 1s, 20s});
       desk_.decide(now_);
     }

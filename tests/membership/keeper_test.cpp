@@ -57,9 +57,9 @@ TEST(Lifelines, ShowACrashBetweenAReportAndItsMark) {
     lifelines.hold({.life = 1}, std::make_shared<os::Descriptor>(pair[1]));
   }
   ASSERT_EQ(::send(ranks_ends[0].get(), "", 1, 0), 1);
-  EXPECT_TRUE(lifelines.find_the_dead().empty());
+  EXPECT_TRUE(lifelines.find_ends().empty());
   ranks_ends = {};
-  EXPECT_EQ(lifelines.find_the_dead().size(), 1U);
+  EXPECT_EQ(lifelines.find_ends().size(), 1U);
 }
 
 TEST(Retire, EndsALiveRankEverywhereAndLetsAReplacementIn) {
@@ -160,7 +160,8 @@ TEST(Replacement, StartsWithARetiredRankLost) {
 }
 
 /// Rank 1's old process is hidden behind a cut, and has not heard that process 2 replaced it. It is
-/// all that rank 0's restart, on host 3, can find once the keeper has lost its log.
+/// all that rank 0's restart, on host 3, can find once the keeper has lost its log. The ranks give
+/// that back, so the restart waits for process 2.
 TEST(RestartedKeeper, LetsNobodyJoinAReplacedProcess) {
   Scenario job({.ranks = 4, .own_networks = true});
   HostsKeeper keeper(job);
@@ -176,7 +177,7 @@ TEST(RestartedKeeper, LetsNobodyJoinAReplacedProcess) {
     if (process == 3) {
       options.join_timeout = 8s;
       EXPECT_THAT([&] { Node::join(options, queue); },
-                  ThrowsMessage<Exception>(HasSubstr("restart of the keeper")));
+                  ThrowsMessage<Exception>(HasSubstr("waited 8 s for rank 1")));
       job.linger("refused");
     }
     const Node node = Node::join(options, queue);

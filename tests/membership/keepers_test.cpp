@@ -36,6 +36,7 @@ class Keepers : public testing::Test {
     std::optional<std::uint64_t> commit{};
     Ranks unreachable{}, closed{};
     std::uint32_t peer_timeout_ms = 6000;
+    bool uses_views = true;
   };
 
   /// With the first `entries` of the first keeper's log.
@@ -77,6 +78,24 @@ class Keepers : public testing::Test {
     return desk.log().length() > index;
   }
 
+  /// Every call that the keeper makes in between is refused.
+  bool insist(Desk& desk, const Entry& entry) {
+    if (offer(desk, entry)) return true;
+    for (const wire::Member& doubted : desk.doubts(now)) desk.note_call(doubted, false, now);
+    return offer(desk, entry);
+  }
+
+  void replace(Desk& desk, Rank rank) {
+    ASSERT_TRUE(offer(desk, {Kind::replace, {process(rank, 1)}}));
+    members[rank] = {{process(rank, 1), desk.log().storage().read(0)}};
+  }
+
+  std::uint64_t backed_changes(Desk& desk) {
+    wire::Greeting inquiry = make_request(Request::inquire, 0).greeting;
+    inquiry.sender = process(0);
+    return desk.answer(inquiry, now).greeting.session;
+  }
+
   void declare_dead(Desk& desk, const Roster& dead) {
     wire::Letter letter = make_request(Request::declare_dead, 0);
     letter.enclose(dead);
@@ -87,6 +106,7 @@ class Keepers : public testing::Test {
     Member& member = members[rank];
     wire::ViewReport report = member.follower.blank_report();
     report.peer_timeout_ms = member.peer_timeout_ms;
+    report.uses_views = member.uses_views;
     report.commit = member.commit;
     report.closed = member.closed;
     std::erase_if(member.unreachable,
@@ -216,8 +236,71 @@ TEST_F(Keepers, InheritFromTheirOwnSuccessor) {
 TEST_F(Keepers, DoNotBothTakeOverIfMostRanksSharedTheOldOnesHost) {
   crowd = 3;
   see_end_of(start_job(5, /*keepers_host=*/0));
-  EXPECT_EQ(next_view(start_keeper(), {3, 4}), 2U);
-  EXPECT_EQ(next_view(start_keeper(), {0, 1, 2}), 1U);
+  EXPECT_EQ(next_view(start_keeper(), {3, 4}), 1U);
+  EXPECT_EQ(next_view(start_keeper(), {0, 1, 2}), 2U);
+}
+
+TEST_F(Keepers, DoNotBothTakeOverIfHalfOfTheRanksSharedTheOldOnesHost) {
+  crowd = 2;
+  see_end_of(start_job(4, /*keepers_host=*/0));
+  EXPECT_EQ(next_view(start_keeper(), {2, 3}), 2U);
+  Desk& rival = start_keeper();
+  run(rival, {0, 1});
+  for (const Rank rank : {2, 3, 2})
+    EXPECT_FALSE(insist(rival, {Kind::replace, {process(rank, 1)}}));
+  EXPECT_EQ(next_view(rival, {0, 1}), 1U);
+}
+
+TEST_F(Keepers, TakeNoRefusalForAnAnchorsEnd) {
+  Desk& first = start_job(3, /*keepers_host=*/0);
+  ASSERT_EQ(next_view(start_keeper(), {1, 2}), 2U);
+  EXPECT_FALSE(insist(first, {Kind::retire, {process(1), process(2)}}));
+  EXPECT_EQ(next_view(first, {0}), 1U);
+}
+
+TEST_F(Keepers, GoOnWithTheirOwnHostOnceTheyHaveSeenEveryAnchorEnd) {
+  Desk& first = start_job(3, /*keepers_host=*/0);
+  for (const Rank rank : {1, 2}) first.note_end(process(rank), /*is_to_be_retired=*/false);
+  EXPECT_EQ(next_view(first, {0}), 2U);
+}
+
+TEST_F(Keepers, FillNoVacancyUnlessTheyHearAnAnchor) {
+  Desk& first = start_job(3);
+  ASSERT_EQ(next_view(first, {0, 1}), 2U);
+  run(start_keeper(), {0, 1}, 5s);
+  EXPECT_FALSE(insist(first, {Kind::replace, {process(2, 1)}}));
+}
+
+TEST_F(Keepers, LetAReplacementGoOnAloneOnceAnAnchorHasItsEntry) {
+  Desk& first = start_job(3);
+  replace(first, 2);
+  run(first, {2});
+  EXPECT_EQ(backed_changes(first), 0U);
+  run(first, {1});
+  EXPECT_EQ(backed_changes(first), 1U);
+  EXPECT_EQ(next_view(first, {2}), 2U);
+  EXPECT_EQ(next_view(start_keeper(), {0, 1}), 1U);
+}
+
+TEST_F(Keepers, InheritNothingFromReplacementsThatNoAnchorKnows) {
+  Desk& first = start_job(3);
+  ASSERT_EQ(next_view(first, {0}), 2U);
+  for (const Rank rank : {1, 2}) replace(first, rank);
+  run(first, {1, 2});
+  ASSERT_EQ(next_view(start_keeper(), {0}), 3U);
+  see_end_of(first);
+  EXPECT_EQ(next_view(start_keeper(), {1, 2}), 0U);
+}
+
+TEST_F(Keepers, RetireNoCrashedRankOfAJobWithoutViews) {
+  Desk& first = found(3);
+  for (Member& member : members) member.uses_views = false;
+  first.note_end(process(2), /*is_to_be_retired=*/true);
+  run(first, {0, 1});
+  EXPECT_THAT(retired_by(first), IsEmpty());
+  members[0].uses_views = true;
+  run(first, {0, 1});
+  EXPECT_THAT(retired_by(first), ElementsAre(2));
 }
 
 TEST_F(Keepers, UseNoLegacyTwice) {
@@ -295,6 +378,16 @@ TEST_F(Keepers, MakeDoWithHalfOfTheWitnessesIfTheRestAreRestartedAndGone) {
   EXPECT_TRUE(offer(second, {Kind::replace, {process(1, 1)}}));
 }
 
+TEST_F(Keepers, DoNotMakeDoWithHalfOfTheWitnessesBehindAFirewall) {
+  see_end_of(start_job(2));
+  Desk& second = start_keeper();
+  run(second, {0});
+  wire::Member moved = process(1, 1);
+  moved.endpoint = process(0).endpoint;
+  EXPECT_FALSE(insist(second, {Kind::replace, {moved}}));
+  EXPECT_FALSE(insist(second, {Kind::retire, {process(1)}}));
+}
+
 TEST_F(Keepers, WinOverARankThatAloneHasAnUnsettledEntry) {
   Desk& first = start_job(3);
   ASSERT_EQ(commit(first, {2}, 1), std::nullopt);
@@ -333,8 +426,9 @@ TEST_F(Keepers, SayThatTheyAreStuckIfMostMembersAreUnheard) {
 TEST_F(Keepers, RetireNobodyWhoAnswersThemOnTheWordOfOneRank) {
   Desk& first = found(4);
   members[0].unreachable = {1, 2, 3};
+  for (const Rank rank : {1, 2, 3}) members[rank].uses_views = false;
   for (int step = 0; step < 20; ++step) {
-    run(first, {0}, 500ms);
+    run(first, all, 500ms);
     for (const wire::Member& doubted : first.doubts(now)) first.note_call(doubted, true, now);
   }
   EXPECT_THAT(retired_by(first), ElementsAre(0));

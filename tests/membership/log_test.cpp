@@ -169,7 +169,7 @@ TEST(LogInAFolder, GetsBackWhatItLosesUnlessAnotherJobHasIt) {
   for (std::uint64_t index = 0; index < 3; ++index) kept.offer(index, {Kind::view, {}, index});
   ASSERT_EQ(kept.read(0).size(), 3U);
   const auto mended_length = [&] {
-    for (int look = 0; look < 5; ++look) kept.mend();
+    for (int look = 0; look < 5; ++look) kept.mend(true);
     return storage_in_folder(folder.path())->read(0).size();
   };
   remove(folder.path() / "log-0");

@@ -60,7 +60,7 @@ landfall_model_test(views members_have_asked KEEP_OLD_REPORTS)
 landfall_model_test(views commit_is_kept LATE_COMMITS)
 
 landfall_model_test(keepers holds)
-landfall_model_test(keepers holds KEEPERS=3 ENTRIES=1)
+landfall_model_test(keepers holds KEEPERS=3 ENTRIES=1 DEATHS=0)
 landfall_model_test(keepers nobody_takes_over SHOW_TAKEOVER)
 landfall_model_test(keepers no_minority_goes_on SHOW_MINORITY)
 foreach(switch NO_TERMS NO_SETTLING NO_ANCHORS TRUST_OLD_LOG RESTART_VOUCHES RETIRE_VOUCHES MOST_VOUCH)

@@ -1,12 +1,14 @@
 /* Several keepers for one job (src/membership/mandate.cpp and follower.cpp).
  *
- * A log is a number, with one digit for each entry: it retires a rank, or it is a decision, which
- * stands for a view or a commit. Keeper 0 has founded the job, and shares a host with rank 0. Each
- * later one starts at any time with any beginning of an earlier one's log, which covers empty and
- * old disks, and the earlier ones may run on. A keeper's number is its term. The model has no
- * clocks. Any rank may call any keeper or none, and a keeper may retire anybody, which covers every
- * partition and pause. Ranks may see a keeper end. With two keepers one rank may die, and the
- * operator may say so, unless it had gone on alone.
+ * A log is a number, with one digit for each entry: it retires a rank, or admits the newcomer, or is
+ * a decision, which stands for a view or a commit. Keeper 0 has founded the job, and shares a host
+ * with rank 0. Each later one starts at any time with any beginning of an earlier one's log, which
+ * covers empty and old disks, and the earlier ones may run on. A keeper's number is its term. The
+ * model has no clocks. Any rank may call any keeper or none, and a keeper may retire anybody, which
+ * covers every partition and pause. Ranks may see a keeper end. Up to DEATHS ranks die, and the
+ * keeper that each last called may see that. The operator may say so of the first, unless it had
+ * gone on alone. With NEWCOMER, one keeper may admit a fourth process. NO_LEGACIES leaves out the
+ * ends of keepers, which makes room for a deeper search.
  *
  * It checks that of any two logs on which ranks have relied, one is a beginning of the other. So no
  * view's number is given out twice, and no commit that has succeeded is lost.
@@ -19,13 +21,20 @@
  *   RESTART_VOUCHES  A restarted process, with no copy of the log, pledges for its rank.
  *   RETIRE_VOUCHES   The operator's command excuses a rank that is alive.
  *   MOST_VOUCH       A keeper is sure once most ranks have pledged.
+ *   REFUSAL_IS_DEATH An anchor whose host refuses calls is dead. A firewall can do that to any.
+ *   ANY_END_COUNTS   An anchor that is truly dead is not needed, whichever keeper saw it end.
+ *   NO_GATE          A command writes to an old copy of the log while no keeper runs on it.
+ *   EARLY_ANCHOR     The newcomer is an anchor before any other has heard of it.
+ *   EXCUSES_ADD_UP   A keeper does without the old one's host and a dead rank at once.
  * MAJORITIES is another design: most ranks must hold each entry, and most make a keeper sure.
  * With SHOW_TAKEOVER it fails once a later keeper has gone on without rank 0, and with
  * SHOW_MINORITY once one rank has gone on alone, which shows that they can.
  */
 #include "check.pml"
 
-#ifndef RANKS
+#ifdef NEWCOMER
+#define RANKS 4
+#else
 #define RANKS 3
 #endif
 #ifndef KEEPERS
@@ -34,42 +43,51 @@
 #ifndef ENTRIES
 #define ENTRIES 2
 #endif
+#ifndef DEATHS
+#define DEATHS 1
+#endif
 #ifdef MAJORITIES
 #define MOST_VOUCH
 #endif
 #define EVERYONE (only(RANKS) - 1)
-#define DECISION 5 /* Plus the keeper's number. The digits 1 to RANKS retire a rank. */
+#define FOUNDERS 7
+#define ADMISSION 4 /* The digits 1 to 3 retire a founder. */
+#define DECISION 5 /* Plus the keeper's number. */
 #define digit(log, i) (((log) >> (3 * (i))) & 7)
 #define start_of(log, count) ((log) & (only(3 * (count)) - 1))
 #define length_of(log) (((log) > 0) + ((log) > 7) + ((log) > 63) + ((log) > 511))
 #define begins(log, start) (start_of(log, length_of(start)) == (start))
-#define ended_by(log, i) (only(digit(log, i)) >> 1)
-#define holders(log) (EVERYONE & ~(ended_by(log, 0) | ended_by(log, 1) | ended_by(log, 2) | ended_by(log, 3)))
-#define count_of(set) (has(set, 0) + has(set, 1) + has(set, 2))
+#define named_by(log, i) (only(digit(log, i)) >> 1)
+#define named_in(log) (named_by(log, 0) | named_by(log, 1) | named_by(log, 2) | named_by(log, 3))
+#define holders(log) (EVERYONE & (FOUNDERS ^ named_in(log)))
+#define living(k) (holders(log[k]) & ~ended[k] & ~excused)
+#define count_of(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3))
 #define spares_its_host(k) (k == 0 && count_of(holders(log[k]) & ~1) >= 2)
+#define append(entry) log[k] = log[k] | ((entry) << (3 * length_of(log[k])))
 
 hidden byte one_history, nobody_takes_over, no_minority_goes_on;
 hidden byte q, witnesses, copies, missing;
 
 /* The keepers. Sets of them are bit masks too. */
 short log[KEEPERS];
-byte pledged[KEEPERS], anchors[KEEPERS];
+byte pledged[KEEPERS], anchors[KEEPERS], ended[KEEPERS];
 byte started = 1, running = 1, sure = 1;
 
 /* The ranks. A legacy is one more than the log with which a keeper was seen to end. */
 short copy[RANKS], legacy[RANKS], next_legacy[RANKS];
 byte term[RANKS];
 byte spared, next_spared; /* Those whose keeper has said that it does nothing with rank 0 alone. */
-byte dead, excused;
+byte dead, excused, present = FOUNDERS, veterans = FOUNDERS;
 short relied_on;
 
 inline choose_anchors() {
-  anchors[k] = holders(log[k]) & (spares_its_host(k) -> ~1 : EVERYONE)
+  anchors[k] = living(k) & (spares_its_host(k) -> ~1 : EVERYONE)
 }
 
 inline rely() {
   check(one_history, begins(log[k], relied_on) || begins(relied_on, log[k]));
   relied_on = max(relied_on, log[k]);
+  veterans = veterans | holders(log[k]);
 #ifdef SHOW_TAKEOVER
   check(nobody_takes_over, k == 0 || has(pledged[k] | excused, 0) || !has(running, 0));
 #endif
@@ -99,7 +117,7 @@ inline call() {
 }
 
 inline count_pledges() {
-  missing = holders(log[k]) & ~pledged[k];
+  missing = holders(log[k]) & ~pledged[k] & ~ended[k];
   witnesses = 0;
   for (q : 0 .. RANKS - 1) {
     witnesses = witnesses + (has(holders(log[k]) & pledged[k], q) && term[q] == k && legacy[q] == legacy[r])
@@ -110,7 +128,10 @@ inline count_pledges() {
      2 * count_of(pledged[k]) > RANKS ||
 #endif
      (missing == 1 && pledged[k] != 0 && (holders(log[k]) & ~spared) == 1 && holders(log[k]) != 1) ||
-     (legacy[r] > 0 && begins(log[k], legacy[r] - 1) && 2 * witnesses > count_of(holders(legacy[r] - 1))) ->
+#ifdef EXCUSES_ADD_UP
+     ((missing & ~excused) == 1 && pledged[k] != 0 && (pledged[k] & ~spared) == 0) ||
+#endif
+     (legacy[r] > 0 && has(veterans & ~(spared & 1), r) && begins(log[k], legacy[r] - 1) && 2 * witnesses > count_of(holders(legacy[r] - 1))) ->
      sure = sure | only(k); choose_anchors()
   :: else
   fi
@@ -121,6 +142,19 @@ inline settle() {
   for (q : 0 .. RANKS - 1) {
     copies = copies | (has(pledged[k], q) && term[q] == k && copy[q] == log[k] -> only(q) : 0)
   }
+  missing = anchors[k] & ~ended[k] & ~excused;
+#ifdef ANY_END_COUNTS
+  missing = missing & ~dead;
+#endif
+#ifdef REFUSAL_IS_DEATH
+  missing = missing & holders(log[k]);
+#endif
+  if
+  :: (anchors[k] & holders(log[k]) & copies) != 0 -> choose_anchors()
+  :: (anchors[k] & holders(log[k]) & copies) == 0 && missing == 0 ->
+     anchors[k] = (k == 0 && !has(anchors[k] | ended[k] | excused, 0) -> 1 : living(k))
+  :: else
+  fi;
   if
   :: (holders(log[k]) & ~copies) == 0 &&
 #ifndef NO_ANCHORS
@@ -142,11 +176,12 @@ inline end_keeper() {
     :: skip
     fi
   }
-  pledged[k] = 0; anchors[k] = 0; sure = sure & ~only(k)
+  pledged[k] = 0; anchors[k] = 0; ended[k] = 0; sure = sure & ~only(k)
 }
 
 active proctype world() {
   byte r, k;
+  pledged[0] = FOUNDERS; next_spared = FOUNDERS;
   choose_anchors();
 end:
   do
@@ -154,7 +189,7 @@ end:
        select(r : 0 .. RANKS - 1);
        select(k : 0 .. KEEPERS - 1);
        if
-       :: has(running, k) && !has(dead, r) &&
+       :: has(running, k) && has(present & ~dead, r) &&
 #ifndef NO_TERMS
           term[r] <= k &&
 #endif
@@ -163,23 +198,42 @@ end:
        :: has(running & sure, k) && r == 0 -> d_step { settle() }
        :: has(running & sure, k) && length_of(log[k]) < ENTRIES && has(holders(log[k]), r) ->
           if
-          :: log[k] = log[k] | ((r + 1) << (3 * length_of(log[k])))
-          :: log[k] = log[k] | ((DECISION + k) << (3 * length_of(log[k])))
+          :: has(FOUNDERS, r) -> append(r + 1)
+          :: append(DECISION + k)
+#ifdef NEWCOMER
+          :: present == FOUNDERS ->
+             append(ADMISSION); present = EVERYONE; copy[3] = log[k]; term[3] = k;
+#ifdef EARLY_ANCHOR
+             anchors[k] = anchors[k] | only(3)
+#endif
+#endif
           fi
+#ifndef NO_LEGACIES
        :: has(running, k) && r == 0 && k < KEEPERS - 1 -> end_keeper()
+#endif
        :: k == started ->
           log[k] = start_of(log[k - 1], r);
+#ifdef NO_GATE
+          if
+          :: log[k] == 0 -> append(2); append(3)
+          :: skip
+          fi;
+#endif
           started++; running = running | only(k);
 #ifdef TRUST_OLD_LOG
           sure = sure | only(k); choose_anchors()
 #endif
-       :: k == 0 && dead == 0 && KEEPERS == 2 ->
-          dead = only(r);
-#ifndef RESTART_VOUCHES
-          excused = (holders(relied_on) == dead -> 0 : dead)
+       :: k == term[r] && has(present & ~dead, r) && count_of(dead) < DEATHS ->
+          dead = dead | only(r);
+          if
+          :: has(pledged[k], r) -> ended[k] = ended[k] | only(r)
+#ifdef RESTART_VOUCHES
+          :: excused = dead
 #else
-          excused = dead
+          :: dead == only(r) && holders(relied_on) != dead -> excused = dead
 #endif
+          :: skip
+          fi
 #ifdef RETIRE_VOUCHES
        :: k == 0 -> excused = excused | only(r)
 #endif

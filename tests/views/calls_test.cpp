@@ -246,6 +246,7 @@ TEST_F(Views, TakeInAReplacementAlthoughASecondKeeperHasStartedOnTheFolder) {
 }
 
 TEST_F(Views, TellAReplacementThatTheirFolderHasLostAFile) {
+  nodes.stop_keeper();
   remove(nodes.job_dir() / "secret");
   EXPECT_THAT([&] { nodes.replace(1); },
               testing::ThrowsMessage<Exception>(HasSubstr("has lost its file")));

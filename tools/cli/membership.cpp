@@ -22,15 +22,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-[[noreturn]] void keep(const std::string& job_dir, const membership::KeeperSettings& settings) {
-  Options launch = reach_job(job_dir);
-  launch.interface = launch::variable("LANDFALL_INTERFACE");
-  launch::raise_descriptor_limit();
-  membership::Keeper keeper(launch, membership::storage_for_keeper(launch), settings);
-  fmt::print("LANDFALL_KEEPER={}\n", keeper.address());
-  std::fflush(stdout);
+void serve_until_obsolete(membership::Keeper& keeper) {
   // A disk that is full for a while must not leave the job without a keeper for good.
-  for (std::string last_problem;;) {
+  for (std::string last_problem; !keeper.is_obsolete();) {
     try {
       keeper.take_turn();
     } catch (const Exception& error) {
@@ -38,6 +32,20 @@ using namespace std::chrono_literals;
         std::fprintf(stderr, "landfall: %s; the keeper goes on trying\n", error.what());
       std::this_thread::sleep_for(50ms);
     }
+  }
+}
+
+[[noreturn]] void keep(const std::string& job_dir, membership::KeeperSettings settings) {
+  Options launch = reach_job(job_dir);
+  launch.interface = launch::variable("LANDFALL_INTERFACE");
+  launch::raise_descriptor_limit();
+  for (bool is_first = true;; is_first = false) {
+    membership::Keeper keeper(launch, membership::storage_for_keeper(launch), settings);
+    settings.port = keeper.port();
+    if (is_first) fmt::print("LANDFALL_KEEPER={}\n", keeper.address());
+    std::fflush(stdout);
+    serve_until_obsolete(keeper);
+    std::fputs("landfall: the job has gone on with another keeper, so this one starts afresh\n", stderr);
   }
 }
 
@@ -83,7 +91,10 @@ class Scribe {
     const Clock::time_point end =
         Clock::now() + membership::idle_report_period(newest.size()) + patience;
     while (!try_to_retire(by_stage.back())) {
-      if (Clock::now() >= end) throw membership::EntryRefused();
+      if (Clock::now() >= end) {
+        throw std::runtime_error(membership::EntryRefused().what() +
+                                 name_the_unheard(log_.storage(), newest.run()));
+      }
       std::this_thread::sleep_for(100ms);
     }
     // A keeper may refuse for an earlier stage whose ranks have all gone, so that is no failure.
@@ -99,9 +110,7 @@ class Scribe {
     for (const Rank rank : ranks) {
       if (rank < stage.size()) dead.push_back(stage.roster()[rank]);
     }
-    wire::Letter letter = membership::make_request(membership::Request::declare_dead, 0);
-    letter.enclose(dead);
-    membership::KeeperLine(job_, secret_).call(std::move(letter));
+    log_.storage().declare_dead(dead);
   } catch (const membership::KeeperUnreachable&) {
     return;  // If the job needs its keeper, the entry fails and says so.
   }

@@ -34,10 +34,11 @@ HostMark::HostMark(const wire::Secret& secret, Rank rank) {
 
 bool HostMark::exists() const { return ::access(path_.c_str(), F_OK) == 0; }
 
-void HostMark::leave() const {
+bool HostMark::claim() const {
   const os::Descriptor file(
       ::open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file && errno != EEXIST) fail_to_write(path_.parent_path());
+  return static_cast<bool>(file);
 }
 
 }  // namespace landfall::bootstrap

@@ -15,7 +15,9 @@ class HostMark {
   HostMark(const wire::Secret& secret, Rank rank);
 
   [[nodiscard]] bool exists() const;
-  void leave() const;
+  void leave() const { static_cast<void>(claim()); }
+  /// Leaves it too, and returns whether this call was the first to.
+  [[nodiscard]] bool claim() const;
 
  private:
   std::filesystem::path path_;

@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "bootstrap/directory/directory.hpp"
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/failure.hpp"
@@ -6,6 +8,8 @@
 
 namespace landfall::bootstrap {
 namespace {
+
+using namespace std::chrono_literals;
 
 /// The default stage uses the job folder itself. Any text can name another, so that has a hash.
 std::string folder_of_stage(const std::string& job_dir, const std::string& stage) {
@@ -25,7 +29,7 @@ class JobFolder final : public Directory {
         folder_(options.job_dir),
         stage_(folder_of_stage(options.job_dir, stage_name_)),
         secret_file_(options.secret_file) {
-    if (role == Role::member) create(options.size);
+    if (role == Role::member) create(options);
     if (role == Role::observer && !folder_.has("size")) {
       refuse("no job has used the folder {}", folder_.path());
     }
@@ -93,14 +97,20 @@ class JobFolder final : public Directory {
     return std::move(*text);
   }
 
-  void create(Rank size) {
+  void create(const Options& options) {
     folder_.claim();
     stage_.claim();
+    // A restart finds nothing here if no rank got this far, or if a cleaner has been. In the second
+    // case the job's keeper is about to put the files back.
+    const Clock::time_point end =
+        Clock::now() + std::min<Clock::duration>(options.join_timeout, 3s);
+    while (options.restarted && !folder_.has("size") && Clock::now() < end)
+      std::this_thread::sleep_for(50ms);
     // `size` is made last. So a file that is missing after that is lost, and reading it says so.
     if (folder_.has("size") || stage_.has("started")) return;
     if (secret_file_.empty()) folder_.write_once("secret", make_secret_text() + '\n');
     folder_.write_once("token", make_secret_text() + '\n');
-    folder_.write_once("size", fmt::format("{}\n", size));
+    folder_.write_once("size", fmt::format("{}\n", options.size));
   }
 
   /// Stops a job that is submitted twice from replacing the ranks of the first.

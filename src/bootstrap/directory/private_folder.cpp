@@ -58,6 +58,16 @@ bool PrivateFolder::has(const std::string& name) const {
   return ::faccessat(open_folder(path_).get(), name.c_str(), F_OK, 0) == 0;
 }
 
+std::vector<std::string> PrivateFolder::names() const {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator file(path_, error), end; file != end;
+       file.increment(error))
+    names.push_back(file->path().filename());
+  if (error) refuse("cannot list the job folder {}: {}", path_, error.message());
+  return names;
+}
+
 std::optional<std::string> PrivateFolder::read(const std::string& name) const {
   const os::Descriptor folder = open_folder(path_);
   const os::Descriptor file(

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 namespace landfall::bootstrap {
 
@@ -19,6 +20,7 @@ class PrivateFolder {
 
   [[nodiscard]] const std::string& path() const { return path_; }
   [[nodiscard]] bool has(const std::string& name) const;
+  [[nodiscard]] std::vector<std::string> names() const;
   /// Empty if the file is not there.
   [[nodiscard]] std::optional<std::string> read(const std::string& name) const;
 

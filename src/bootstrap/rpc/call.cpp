@@ -56,7 +56,8 @@ bool Call::update(const wire::Secret& secret, Clock::time_point now) {
   if (deadline_ == Clock::time_point{}) deadline_ = now + timeout_;
   for (const Connection& connection : connections_) {
     // A late answer still counts, so on a slow path each step of the handshake has the whole time.
-    if (connection.advanced_at() - connection.opened_at() > attempt_delay)
+    if (connection.state() == Connection::State::open &&
+        connection.advanced_at() - connection.opened_at() > attempt_delay)
       deadline_ = std::max(deadline_, connection.advanced_at() + timeout_);
   }
   const bool is_late = now >= deadline_;

@@ -17,6 +17,28 @@ void ViewAgent::Requests::append(Requests later) {
   std::ranges::move(later.commits, std::back_inserter(commits));
 }
 
+void ViewAgent::start_thread() {
+  bell_ = os::Descriptor(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  thread_ = net::start_spare_thread([this] {
+    pthread_setname_np(pthread_self(), "lf-views");
+    Reporter(*this).run();
+  });
+}
+
+void ViewAgent::pledge(const std::optional<wire::Endpoint>& keeper) try {
+  std::unique_lock lock(mutex_);
+  if (self.generation > 0) first_keeper_ = keeper;
+  start_thread();
+  changed_.wait_for(lock, std::chrono::seconds(1), [this] { return has_tried_to_pledge_; });
+} catch (const std::system_error&) {
+  return;  // The first request tries again, and has a callback to tell.
+}
+
+void ViewAgent::note_pledge() {
+  const std::scoped_lock lock(mutex_);
+  if (!std::exchange(has_tried_to_pledge_, true)) changed_.notify_all();
+}
+
 void ViewAgent::ask_for_view(Function<void(NextView)> callback) {
   Requests requests;
   requests.askers.push_back(std::move(callback));
@@ -35,13 +57,7 @@ void ViewAgent::submit(Requests requests) {
   try {
     const std::scoped_lock lock(mutex_);
     if (!is_stopped_) {
-      if (!thread_.joinable()) {
-        bell_ = os::Descriptor(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-        thread_ = net::start_spare_thread([this] {
-          pthread_setname_np(pthread_self(), "lf-views");
-          Reporter(*this).run();
-        });
-      }
+      if (!thread_.joinable()) start_thread();
       submitted_.append(std::move(requests));
       return ring();
     }

@@ -17,8 +17,9 @@ namespace landfall::detail {
 
 class Core;
 
-/// A node's dealings with the job's keeper. They take a thread, `lf-views`, which the first request
-/// starts. Any thread may make requests, and each completes once, through the ready queue.
+/// A node's dealings with the job's keeper. They take a thread, `lf-views`, which `pledge` or the
+/// first request starts. Any thread may make requests, and each completes once, through the ready
+/// queue.
 class ViewAgent {
  public:
   /// `job` needs only what names the job and its keeper. `entries` are those that `join` has seen.
@@ -30,11 +31,14 @@ class ViewAgent {
         core_(core),
         entries_(std::move(entries)) {}
 
+  /// Begins to report, so that the keeper and this process can each see the other end. It waits a
+  /// moment for the first answers. A replacement calls `keeper` first.
+  void pledge(const std::optional<wire::Endpoint>& keeper);
   void ask_for_view(Function<void(NextView)> callback);
   void commit(std::uint64_t view, Commit commit, Callback callback);
   /// Fails what is pending, and all later requests, with `closed`.
   void stop();
-  /// Whether a keeper has ever taken a report.
+  /// Whether a keeper has taken a report since the first request.
   [[nodiscard]] bool has_reported() const { return has_reported_; }
   /// Whether a `next_view` is pending.
   [[nodiscard]] bool awaits_view() const { return askers_ > 0; }
@@ -60,6 +64,9 @@ class ViewAgent {
     void append(Requests later);
   };
 
+  /// With the mutex held.
+  void start_thread();
+  void note_pledge();
   void submit(Requests requests);
   void fail(Requests requests, const Error& error);
   /// Queues `work` behind every completion that the engine has decided.
@@ -75,6 +82,8 @@ class ViewAgent {
   std::mutex mutex_;
   std::condition_variable changed_;
   Requests submitted_;
+  std::optional<wire::Endpoint> first_keeper_;
+  bool has_tried_to_pledge_ = false;
   bool is_woken_ = false;
   os::Descriptor bell_;  ///< Readable while `is_woken_`, for a thread that also waits for a socket.
   std::atomic<bool> is_stopped_ = false;

@@ -42,8 +42,8 @@ ViewAgent::Reporter::Reporter(ViewAgent& agent)
   } else if (membership::has_log(agent.job)) {
     line_.emplace(agent.job, agent.secret,
                   [this] { return agent_.is_stopped_ || is_out_of_time(); });
+    if (agent.first_keeper_) line_->begin_at(*agent.first_keeper_);
   }
-  core_.command([&agent](Engine& engine) { engine.views().start([&agent] { agent.wake(); }); });
 }
 
 void ViewAgent::Reporter::run() {
@@ -70,7 +70,11 @@ void ViewAgent::Reporter::run() {
       const bool is_busy = is_behind || !requests_.empty() || (is_view_over_ && trouble_ == 0s);
       if (has_hotline() && !is_behind) pause = std::max(busy_period, sign_of_life_period);
       next_call = Clock::now() + (is_busy ? pause : membership::idle_report_period(core_.size));
-      if (follower_.take_urge()) next_call = {};
+      if (follower_.take_urge()) {
+        next_call = {};
+      } else if (!is_behind) {
+        agent_.note_pledge();
+      }
       pause = std::min(2 * pause, busy_period);
       if (before != std::pair(changes_, may_regroup_)) next_look = {};
     }
@@ -99,7 +103,12 @@ bool ViewAgent::Reporter::sleep_until(Clock::time_point time) {
 
 std::optional<wire::ViewReport> ViewAgent::Reporter::take_stock() {
   settle_commits();
+  if (!requests_.empty() && !std::exchange(uses_views_, true)) {
+    core_.command(
+        [&agent = agent_](Engine& engine) { engine.views().start([&agent] { agent.wake(); }); });
+  }
   wire::ViewReport draft = follower_.blank_report();
+  draft.uses_views = uses_views_;
   if (!requests_.commits.empty()) {
     draft.commit = requests_.commits.front().commit.number;
     draft.note = requests_.commits.front().commit.note;
@@ -108,7 +117,8 @@ std::optional<wire::ViewReport> ViewAgent::Reporter::take_stock() {
   core_.command([&agent = agent_, stock, draft = std::move(draft), places = places_,
                  is_asking = may_regroup_](Engine& engine) mutable {
     const protocol::CauseRef& end_cause = engine.sessions().end_cause();
-    if (places && !end_cause) engine.views().take_stock(*places, is_asking, draft);
+    if (places && draft.uses_views && !end_cause)
+      engine.views().take_stock(*places, is_asking, draft);
     std::vector<wire::Member> relays = relays_to_keeper(engine).members;
     const std::scoped_lock lock(agent.mutex_);
     *stock = {std::move(draft), end_cause, std::move(relays)};
@@ -170,7 +180,7 @@ bool ViewAgent::Reporter::send(const wire::ViewReport& report) {
         "of the keeper, and so cannot know who belongs to the job");
     return answer == Follower::Answer::behind;
   }
-  agent_.has_reported_ = true;
+  agent_.has_reported_ = report.uses_views;
   const Standing standing = follower_.word().standing;
   if (line_) line_->note_standing(standing);
   if (standing == Standing::sure ||

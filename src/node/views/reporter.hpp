@@ -51,6 +51,7 @@ class ViewAgent::Reporter {
   std::uint64_t changes_ = 0;
   /// The keeper has answered since the program asked. Until then the present view goes on.
   bool may_regroup_ = false;
+  bool uses_views_ = false;
   bool is_view_over_ = false;
   bool has_news_ = false;  ///< On the hotline, since the last report.
   Clock::duration trouble_{};

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # V7, V12. The keeper shares a host with rank 0. Ranks 1 and 2 crash before the first view, and their hosts refuse calls. CONTROL=1: they crash after it.
-# Known issue: survivors get no view
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 import time

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # V7, V11. The keeper is restarted after the join. Rank 3 crashes 5 s later, before the first view. The rest must go on. CONTROL=1: no restart.
-# Known issue: survivors get no view
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 import time

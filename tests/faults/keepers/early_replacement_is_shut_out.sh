@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # I3, V11. The keeper of a job without a folder is restarted after the join. Ranks 0 to 2 ask for a view. Rank 3 crashes and is restarted. CONTROL=1: the keeper stays.
-# Known issue: survivors get no view
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 import time

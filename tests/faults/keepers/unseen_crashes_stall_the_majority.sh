@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V7, V11 (first row of the table in keeper.md). Ranks 0 to 2 share the keeper's host. The keeper is restarted, and ranks 3 and 4
 # crash meanwhile. Most ranks saw it end, so those must be retired as usual. CONTROL=1: only rank 4 crashes.
-# Known issue: survivors get no view
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 import time

@@ -2,7 +2,6 @@
 # A model-made test of V1, V5 and V11. A firewall that rejects calls cuts off rank 2, and the others commit. On a copy of
 # the folder from before that, with the keeper down, they are retired without --dead. DROP=1: the firewall drops packets.
 # CONTROL=1: the folder is the present one.
-# Known issue: one view number twice
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 import os

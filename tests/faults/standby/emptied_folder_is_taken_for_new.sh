@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of O6 and I13. The folder of a running job loses all its files, and then rank 1 is killed. Its restart must
 # join, or say that the files are gone. CONTROL=1: they stay.
-# Known issue: took the folder for a new one
 source "$(dirname "$0")/../operator/lib.sh"
 chain graph.csv 3 700
 LANDFALL_JOIN_TIMEOUT=2s landfall run -n 3 --restart --job-dir job -- \

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of V10 and I12. Three ranks and two spares meet by a hosts file, and run a script of two stages. Rank 1 is
 # killed in the first, and a spare takes its place. The second stage must run too. CONTROL=1: no kill.
-# Known issue: the second stage never ran
 source "$(dirname "$0")/../operator/lib.sh"
 chain graph.csv 3 500
 two_stages

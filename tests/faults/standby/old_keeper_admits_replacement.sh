@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of V11 and I3. Rank 2 crashes. The host of the keeper is suspended, and the job goes on with a second
 # keeper. The first wakes, and rank 2 is restarted. It must join the next view. CONTROL=1: the first keeper never wakes.
-# Known issue: the old keeper let it in
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 job = Job(3, keepers=2, LANDFALL_PEER_TIMEOUT="2s")

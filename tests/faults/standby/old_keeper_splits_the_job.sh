@@ -2,7 +2,6 @@
 # A model-made test of V1, V5 and V11. Rank 2 crashes. The host of the keeper is suspended, and the job commits 2 with a
 # second keeper. The first wakes. Rank 2 is restarted, and then ranks 0 and 1 crash in turn and are restarted.
 # CONTROL=1: the first keeper never wakes.
-# Known issue: commit 2 was lost
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 from concurrent.futures import ThreadPoolExecutor

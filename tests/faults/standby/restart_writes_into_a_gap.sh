@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of V11 and O6. Under `landfall run`, the folder loses an entry from the middle of the log, which the
 # keeper must put back. Then rank 1 is killed. CONTROL=1: it loses the first entry.
-# Known issue: the restart forked the log
 source "$(dirname "$0")/../operator/lib.sh"
 chain graph.csv 3 1500
 LANDFALL_PEER_TIMEOUT=2s start out -n 3 --restart --job-dir job -- \

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of V11. The keeper is down, and the folder is a copy from before the first view. Rank 2 has crashed
 # and is retired, or with RESTART=1 restarted. The next keeper must go on. CONTROL=1: the copy is from after that view.
-# Known issue: the log was forked
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 import os

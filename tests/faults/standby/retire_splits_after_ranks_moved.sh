@@ -2,7 +2,6 @@
 # A model-made test of V1, V5 and V6. The host of the keeper and rank 0 is cut off. Ranks 1 and 2 go on with a second keeper,
 # and then crash in turn and move. Rank 0 reaches their old hosts again, but not their new ones. There, `landfall retire`
 # without --dead must be refused. CONTROL=1: the old hosts stay silent.
-# Known issue: both sides commit
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 job = Job(3, keepers=3, LANDFALL_PEER_TIMEOUT="2s")

@@ -2,7 +2,6 @@
 # A model-made test of V1, V5 and V6. A firewall that rejects calls cuts off the host of the keeper and rank 0. The others
 # go on with a second keeper. On the first host, `landfall retire` without --dead must be refused. RESTART=1: ranks 1 and 2
 # are restarted there instead. CONTROL=1: the firewall drops packets.
-# Known issue: both sides commit
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 import os

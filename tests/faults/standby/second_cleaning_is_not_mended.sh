@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of V11 and I3. A cleaner twice removes the two oldest entries of the log, beside a running keeper, which must
 # put them back. Then rank 2 crashes and is restarted. CONTROL=1: the cleaner comes once.
-# Known issue: the folder still lacks
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 import os

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of V4 and V11. The host of the keeper falls silent, while a second keeper runs at an address that all ranks
 # have. All ask for a view, and must get it. CONTROL=1: the first keeper is killed, so that its host refuses calls.
-# Known issue: no_keeper after
-# Rare: the move takes 5 to 6.5 s, and the call fails at 6 s
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 import time

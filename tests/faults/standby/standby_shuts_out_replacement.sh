@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of V11 and I3. The job works with the second keeper of LANDFALL_KEEPER. A keeper is started at the first
 # address too. Rank 2 crashes and is restarted, and must join the next view. CONTROL=1: no keeper at the first address.
-# Known issue: the restart gets no view
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 job = Job(3, keepers=2, LANDFALL_JOIN_TIMEOUT="10s")

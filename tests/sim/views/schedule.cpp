@@ -130,7 +130,6 @@ class ViewJob {
   }
 
   Outcome conclude() {
-    world_.after(30s, [this] { vouch_for_newcomers(); });
     for (Duration left = time_to_settle;
          left > 0s && (left > time_to_settle - 16s || !hangs().empty()); left -= 1s)
       world_.run_for(1s);
@@ -177,19 +176,6 @@ class ViewJob {
       if (is_seen) program.note_keepers_end(keeper_.desk->notice(job().run()).greeting);
     }
     keeper_.desk.emplace(storage, 2);
-  }
-
-  /// If only processes that have had no view are left, the keeper cannot tell whether the members
-  /// have died or have gone over to another keeper. That takes the operator's word.
-  void vouch_for_newcomers() {
-    membership::Roster dead;
-    for (const Program& program : programs_) {
-      if (program.is_running() && program.view().number > 0) return;
-      if (!program.is_running()) dead.push_back(program.self());
-    }
-    wire::Letter letter = make_request(membership::Request::declare_dead, 0);
-    letter.enclose(dead);
-    keeper_.desk->take(letter, world_.now());
   }
 
   void keep() {
@@ -258,10 +244,34 @@ class ViewJob {
     const std::uint32_t generation = job().roster()[rank].generation + 1;
     const wire::Member successor{random_.next() | 1, generation, rank,
                                  endpoint_of(rank, generation)};
-    storage_->offer(log_.length(), {Entry::Kind::replace, {successor}});
-    log_.refresh();
-    if (random_.one_in(5)) return;
     joining_.insert(rank);
+    enter(successor, world_.now() + join_timeout);
+  }
+
+  /// As `join` does, it offers its entry to the keeper, and then waits until the ranks back that.
+  void enter(const wire::Member& successor, Time deadline) {
+    using membership::Request;
+    log_.refresh();
+    if (is_over_ || world_.now() >= deadline ||
+        job().roster()[successor.rank].supersedes(successor))
+      return void(joining_.erase(successor.rank));
+    if (world_.now() >= keeper_.paused_until) {
+      const wire::Greeting inquiry = make_request(Request::inquire, 0).greeting;
+      const wire::Greeting answer = keeper_.desk->answer(inquiry, world_.now()).greeting;
+      if (!job().holds(successor)) {
+        keeper_.desk->take(make_request(Request::offer, log_.length(), answer.sender.life,
+                                        encode(Entry{Entry::Kind::replace, {successor}})),
+                           world_.now());
+      } else if (answer.session >= job().changed_at(successor.rank)) {
+        return call_the_roll(successor);
+      }
+    }
+    world_.after(keepers_period, [=, this] { enter(successor, deadline); });
+  }
+
+  void call_the_roll(const wire::Member& successor) {
+    const Rank rank = successor.rank;
+    if (random_.one_in(5)) return void(joining_.erase(rank));
     Station& station = listen(successor);
     const auto on_end = [=, this, &station](bool has_joined) {
       joining_.erase(rank);
