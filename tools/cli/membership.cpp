@@ -45,7 +45,8 @@ void serve_until_obsolete(membership::Keeper& keeper) {
     if (is_first) fmt::print("LANDFALL_KEEPER={}\n", keeper.address());
     std::fflush(stdout);
     serve_until_obsolete(keeper);
-    std::fputs("landfall: the job has gone on with another keeper, so this one starts afresh\n", stderr);
+    std::fputs("landfall: the job has gone on with another keeper, so this one starts afresh\n",
+               stderr);
   }
 }
 
