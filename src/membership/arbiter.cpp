@@ -22,6 +22,8 @@ Clock::duration idle_report_period(Rank job_size) {
   return std::max<Clock::duration>(1s, job_size * 5ms);
 }
 
+Clock::duration longest_silence(Rank job_size) { return idle_report_period(job_size) + 3s; }
+
 /// It outlasts a lost SYN, and the spread of the ranks' verdicts on one failure.
 Clock::duration Arbiter::patience() const {
   return std::max<Clock::duration>(1500ms, 4 * busy_report_period(job_.size()));
@@ -68,9 +70,22 @@ Entry Arbiter::entry_for_job(Entry::Kind kind, std::uint64_t number) const {
   return {kind, {job_.founders().front()}, number};
 }
 
+/// If most ranks were silent, the keeper itself was probably cut off. The first to get through
+/// again is then only the quickest: the others are still in calls that will time out. Each rank
+/// counts once between entries, so that one on a bad link cannot put a retirement off for good.
+void Arbiter::note_return(Rank rank, Clock::time_point now) {
+  const Reporter* const reporter = reporter_of(rank);
+  const Clock::duration period = idle_report_period(job_.size());
+  if (reporter == nullptr || is_heard(rank, now - period) || hears_half(now - period)) return;
+  const std::uint64_t length = job_.transcript().length();
+  if (std::exchange(returned_at_length_[rank], length) != length)
+    awaits_returns_until_ = now + longest_silence(job_.size());
+}
+
 void Arbiter::take(const wire::Member& sender, wire::ViewReport report, Clock::time_point now) {
   if (sender.rank >= job_.size() || job_.roster()[sender.rank].life != sender.life) return;
   Reporter& reporter = reporters_[sender.rank];
+  note_return(sender.rank, now);
   // After a silence, which may have been the keeper's own, the others must have time to speak too.
   if (!is_heard(sender.rank, now)) reporter = {.heard_since = now};
   std::map<Rank, Clock::time_point> lost_since;
@@ -89,8 +104,11 @@ std::optional<Entry> Arbiter::decide(Clock::time_point now, Clock::duration repl
   if (auto entry = finish_the_closed()) return entry;
   if (auto entry = commit()) return entry;
   if (auto entry = retire_the_crashed()) return entry;
-  if (auto entry = retire_for_gaps(now)) return entry;
-  if (auto entry = retire_the_unheard(now)) return entry;
+  is_stuck_ = false;
+  if (now >= awaits_returns_until_) {
+    if (auto entry = retire_for_gaps(now)) return entry;
+    if (auto entry = retire_the_unheard(now)) return entry;
+  }
   if (expects_a_replacement(now, replacement_time) || !are_all_ready(now)) return std::nullopt;
   if (auto entry = retire_for_breaks(now)) return entry;
   return entry_for_job(Entry::Kind::view, job_.view().number + 1);

@@ -15,6 +15,8 @@ namespace landfall::membership {
 Clock::duration busy_report_period(Rank job_size);
 /// And while its view lasts.
 Clock::duration idle_report_period(Rank job_size);
+/// Of a rank that reports, and whose last call has timed out.
+Clock::duration longest_silence(Rank job_size);
 
 /// Decides, from the ranks' reports, whom one job retires, what it commits and when its next view
 /// begins. It makes no calls and reads no clock. tests/model/views.pml checks its rules.
@@ -87,6 +89,7 @@ class Arbiter {
 
   [[nodiscard]] std::optional<Entry> commit() const;
   [[nodiscard]] std::optional<Entry> finish_the_closed() const;
+  void note_return(Rank rank, Clock::time_point now);
   std::optional<Entry> retire_the_crashed();
   [[nodiscard]] std::vector<Gap> gaps(Clock::time_point now) const;
   [[nodiscard]] std::optional<Entry> retire_for_gaps(Clock::time_point now) const;
@@ -100,6 +103,8 @@ class Arbiter {
   bool is_stuck_ = false;
   std::uint64_t ended_view_ = 0;
   std::vector<Reporter> reporters_{job_.size()};
+  std::map<Rank, std::uint64_t> returned_at_length_;
+  Clock::time_point awaits_returns_until_{};
   std::map<Rank, Vacancy> vacancies_;
   std::vector<wire::Member> crashed_;
   std::map<std::uint64_t, Clock::time_point> answered_at_;  ///< By life.

@@ -150,6 +150,10 @@ void Desk::take(const wire::Letter& call, Clock::time_point now) {
   } else if (request == Request::declare_dead) {
     log_.refresh();
     for (const wire::Member& process : call.enclosed<wire::Member>()) declare_dead(process);
+  } else if (request == Request::withdraw) {
+    log_.refresh();
+    for (const wire::Member& process : call.enclosed<wire::Member>())
+      note_end(process, /*is_to_be_retired=*/true);
   } else if (request == Request::restore) {
     restore(call);
   } else if (request == Request::report) {

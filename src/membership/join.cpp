@@ -38,8 +38,11 @@ void follow(const Job& earlier, Joiner& joiner) {
 
 class LogRegistry final : public bootstrap::Registry {
  public:
-  explicit LogRegistry(const Options& options)
+  /// `abandoned` has the lives with which this process has begun to join before, and gets this
+  /// one's.
+  LogRegistry(const Options& options, Roster& abandoned)
       : options_(options),
+        abandoned_(abandoned),
         stage_(bootstrap::hash_of_stage(options.stage.value_or(""))),
         is_optional_(!uses_folder(options) && !options.restarted &&
                      options.keeper.ends_with(or_no_keeper)) {}
@@ -116,7 +119,15 @@ class LogRegistry final : public bootstrap::Registry {
           "after a restart of the keeper",
           options_.rank);
     }
-    return membership::replace(joiner, log(), *log().job_of(stage_));
+    try {
+      // The log may name them, and the new keeper would then wait for their pledges.
+      if (!abandoned_.empty())
+        insist(joiner, [this] { storage_->tell_of_ends(Request::withdraw, abandoned_); });
+      return membership::replace(joiner, log(), *log().job_of(stage_));
+    } catch (const KeeperRestarted&) {
+      abandoned_.push_back(joiner.self);
+      throw;
+    }
   }
 
   /// A founder need not have read the log, and knows its job's first entry all the same.
@@ -166,6 +177,7 @@ class LogRegistry final : public bootstrap::Registry {
   }
 
   const Options& options_;
+  Roster& abandoned_;
   std::uint64_t stage_;
   bool is_optional_;
   bool uses_relays_ = false;
@@ -196,8 +208,8 @@ bool has_a_keeper_by_itself(const Options& options) try {
   return false;  // A quicker rank may have removed the folder already.
 }
 
-bootstrap::Membership join_as_rank(const Options& options) {
-  LogRegistry registry(options);
+bootstrap::Membership join_as_rank(const Options& options, Roster& abandoned) {
+  LogRegistry registry(options, abandoned);
   bootstrap::Membership membership =
       bootstrap::join_with(options, has_log(options) ? &registry : nullptr);
   if (options.spare) note_taken_by_spare(options);
@@ -209,12 +221,13 @@ bootstrap::Membership join_as_rank(const Options& options) {
 }  // namespace
 
 bootstrap::Membership join(const Options& options) {
-  if (!options.spare && !options.restarted) return join_as_rank(options);
+  Roster abandoned;
+  if (!options.spare && !options.restarted) return join_as_rank(options, abandoned);
   for (Options as_rank = options;;) {
     if (options.spare) as_rank.rank = await_vacancy(options);
     as_rank.restarted = true;
     try {
-      return join_as_rank(as_rank);
+      return join_as_rank(as_rank, abandoned);
     } catch (const VacancyFilled&) {  // NOLINT(bugprone-empty-catch): it waits for the next.
     } catch (const KeeperRestarted& restart) {
       // It starts afresh, and with that keeper, since the earlier one may still run.

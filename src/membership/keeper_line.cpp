@@ -297,7 +297,8 @@ wire::Letter KeeperLine::ask(Request request, std::uint64_t index, std::string r
   letter.greeting.target_rank = letter.greeting.job_size = relays.job_size;
   letter.greeting.sender.run = run;
   wire::Letter answer = send(letter, relays.members);
-  const bool is_a_question = request != Request::offer && request != Request::declare_dead;
+  const bool is_a_question =
+      request == Request::read || request == Request::wait || request == Request::inquire;
   if (is_a_question && find_a_better_keeper(answer.greeting.is_retry))
     answer = send(letter, relays.members);
   const std::uint64_t life = answer.greeting.sender.life;

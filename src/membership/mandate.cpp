@@ -61,12 +61,9 @@ bool Mandate::is_dead(const wire::Member& process) const {
   return has_finished || ended_.contains(life) || declared_dead_.contains(life);
 }
 
-/// Of a rank that reports, and whose last call has timed out.
-Clock::duration Mandate::longest_silence() const { return idle_report_period(job_.size()) + 3s; }
-
 bool Mandate::is_heard(const wire::Member& process, Clock::time_point now) const {
   const auto pledge = pledges_.find(process.life);
-  return pledge != pledges_.end() && now - pledge->second.heard_at < longest_silence() &&
+  return pledge != pledges_.end() && now - pledge->second.heard_at < longest_silence(job_.size()) &&
          job_.holds(process) && !is_dead(process);
 }
 
@@ -241,7 +238,7 @@ bool Mandate::is_unkept(Clock::time_point now) {
       std::ranges::any_of(holders, has_spoken)) {
     all_reached_at_ = now;
   }
-  return now - all_reached_at_.value_or(now) > longest_silence();
+  return now - all_reached_at_.value_or(now) > longest_silence(job_.size());
 }
 
 bool Mandate::admit(const Entry& entry, Clock::time_point now) {

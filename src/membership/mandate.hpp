@@ -88,7 +88,6 @@ class Mandate {
   [[nodiscard]] Roster unheard(Clock::time_point now) const;
   [[nodiscard]] bool has_witnesses(const Roster& pledged, const Roster& missing) const;
   [[nodiscard]] bool were_left_behind(const Roster& pledged, const Roster& missing) const;
-  [[nodiscard]] Clock::duration longest_silence() const;
   bool is_unkept(Clock::time_point now);
   void count_pledges();
   void choose_anchors();

@@ -18,6 +18,7 @@ enum class Request : std::uint8_t {
   notice,        ///< From the keeper, on a hotline: there is news. See `Desk::notice`.
   declare_dead,  ///< The operator states that the processes in the report are dead.
   inquire,       ///< The answer gives the `Backing` of the sender's job.
+  withdraw,      ///< The processes in the report have given up their `join`, and never pledged.
 };
 
 /// The answer to a read, a wait or an inquiry gives the keeper's *following* in `is_retry`: this if

@@ -98,10 +98,10 @@ class RemoteStorage final : public Storage {
     last_index_ = index;
   }
 
-  void declare_dead(const std::vector<wire::Member>& processes) override {
+  void tell_of_ends(Request request, const std::vector<wire::Member>& processes) override {
     wire::Letter letter;
     letter.enclose(processes);
-    line_.ask(Request::declare_dead, 0, std::move(letter.report), find_relays_());
+    line_.ask(request, 0, std::move(letter.report), find_relays_());
   }
 
   Backing backing(const wire::Run& run) override {
@@ -157,8 +157,8 @@ class GuardedFolder final : public Storage {
     }
   }
 
-  void declare_dead(const std::vector<wire::Member>& processes) override {
-    reach_keeper_()->declare_dead(processes);
+  void tell_of_ends(Request request, const std::vector<wire::Member>& processes) override {
+    reach_keeper_()->tell_of_ends(request, processes);
   }
 
   Backing backing(const wire::Run& run) override {

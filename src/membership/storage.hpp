@@ -11,6 +11,7 @@
 #include "landfall/options.hpp"
 #include "membership/entry.hpp"
 #include "membership/relays.hpp"
+#include "membership/request.hpp"
 #include "wire/greeting.hpp"
 
 namespace landfall::membership {
@@ -31,8 +32,8 @@ class Storage {
   virtual std::vector<Entry> read(std::uint64_t from) = 0;
   /// Stores `entry`, unless the index is taken. Only `read` shows whether it was.
   virtual void offer(std::uint64_t index, const Entry& entry) = 0;
-  /// Gives the operator's word to the keeper, if there is one.
-  virtual void declare_dead(const std::vector<wire::Member>&) {}
+  /// Makes that request of the keeper, if there is one: `declare_dead` or `withdraw`.
+  virtual void tell_of_ends(Request, const std::vector<wire::Member>&) {}
   /// It is complete unless the entries went to a keeper that may have been replaced.
   virtual Backing backing(const wire::Run&) { return {}; }
   /// Where a keeper last answered a direct call. All zeros if none has.

@@ -303,6 +303,16 @@ TEST_F(Keepers, RetireNoCrashedRankOfAJobWithoutViews) {
   EXPECT_THAT(retired_by(first), ElementsAre(2));
 }
 
+TEST_F(Keepers, AreObsoleteOnlyOnceAllTheirCallersHaveAnotherLog) {
+  Desk& first = start_job(3, /*keepers_host=*/0);
+  ASSERT_EQ(commit(first, {0}, 1), std::nullopt);
+  ASSERT_EQ(next_view(start_keeper(), {1, 2}), 2U);
+  run(desks.back(), all, 10s);
+  EXPECT_FALSE(desks.back().is_obsolete());
+  run(first, {1, 2}, 4s);
+  EXPECT_TRUE(first.is_obsolete());
+}
+
 TEST_F(Keepers, UseNoLegacyTwice) {
   see_end_of(start_job(5));
   Desk& second = start_keeper();
@@ -443,6 +453,18 @@ TEST_F(Keepers, SpareTheLastPeerToRegainARankThatWasCutOff) {
   members[1].unreachable = members[2].unreachable = {};
   run(first, all, 400ms);
   EXPECT_THAT(retired_by(first), IsEmpty());
+}
+
+TEST_F(Keepers, ThatWereCutOffGiveAllRanksTimeToGetThroughAgain) {
+  Desk& first = start_job(5, /*keepers_host=*/0);
+  run(first, {0}, 6s);
+  members[0].unreachable = {1, 2, 3, 4};
+  run(first, {0}, 5s);
+  run(first, {0, 1}, 3s);
+  EXPECT_THAT(retired_by(first), IsEmpty());
+  members[0].unreachable = {4};
+  run(first, {0, 1, 2, 3}, 5s);
+  EXPECT_THAT(retired_by(first), ElementsAre(4));
 }
 
 TEST_F(Keepers, WaitForRanksWithALongerTimeoutToNoticeACut) {

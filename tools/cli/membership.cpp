@@ -111,7 +111,7 @@ class Scribe {
     for (const Rank rank : ranks) {
       if (rank < stage.size()) dead.push_back(stage.roster()[rank]);
     }
-    log_.storage().declare_dead(dead);
+    log_.storage().tell_of_ends(membership::Request::declare_dead, dead);
   } catch (const membership::KeeperUnreachable&) {
     return;  // If the job needs its keeper, the entry fails and says so.
   }

@@ -2,7 +2,6 @@
 
 #include <sys/eventfd.h>
 
-#include "node/abort.hpp"
 #include "node/core.hpp"
 #include "node/keeper_relays.hpp"
 #include "node/views/view_state.hpp"
@@ -224,7 +223,9 @@ void ViewAgent::Reporter::note_trouble(const std::string& why) {
 }
 
 void ViewAgent::Reporter::follow_log() {
-  if (const auto status = follower_.word().abort_status) exit_for_abort(static_cast<int>(status));
+  if (const auto status = follower_.word().abort_status)
+    return core_.command(
+        [status](Engine& engine) { engine.views().abort(static_cast<int>(status)); });
   const membership::Job& job = follower_.job();
   if (!places_ || changes_ != job.changes()) {
     places_ = std::make_shared<const membership::Roster>(job.places());

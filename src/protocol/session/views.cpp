@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/base/view_channels.hpp"
+#include "protocol/health/health.hpp"
 #include "protocol/messaging/messaging.hpp"
 #include "protocol/session/sessions.hpp"
 
@@ -19,6 +20,10 @@ void Views::follow_log(std::span<const wire::Member> holders) {
     if (holder.is_changed() && context_.peer(holder.rank).state != PeerState::left)
       sessions_.learn(wire::vacancy_behind(holder));
   }
+}
+
+void Views::abort(int status) {
+  context_.tell_health([status](Health& health) { health.abort(status); });
 }
 
 void Views::enter(std::uint64_t number, std::span<const wire::Member> holders) {

@@ -30,6 +30,8 @@ class Views {
 
   /// Rejects the processes that the log has ended.
   void follow_log(std::span<const wire::Member> holders);
+  /// The log says that the job is aborted. The neighbours are told before this process exits.
+  void abort(int status);
   /// Makes that view the present one. It ends at once if the job has changed since.
   void enter(std::uint64_t number, std::span<const wire::Member> holders);
   /// Revokes the present view's channels, if it has not ended yet.

@@ -104,7 +104,7 @@ def check_processes() -> None:
         if rule("M14 close returns", end is not None, line) and end:
             rule(
                 "no process crashes",
-                end["status"] in (0, 3) or (end["status"] == -9 and end["doomed"] == 1),
+                end["status"] in (0, 3, 79) or (end["status"] == -9 and end["doomed"] == 1),
                 end,
             )
     for number, post in posts.items():
@@ -204,7 +204,7 @@ def check_messages() -> None:
             rule("M3 what is not_delivered never arrives", done["delivery"] == 2, got, done)
     unrun: defaultdict[int, list[int]] = defaultdict(list)
     for life, end in ended.items():
-        if end["status"] != 0 and life in joined:
+        if life in joined:
             with open(f"jobs-{life}", "rb") as jobs:
                 unrun[rank_of[life]] += filter(None, array.array("q", jobs.read()))
     rejected = {line["name"] for line in by_verb["reject"]}
@@ -363,9 +363,9 @@ def check_history() -> None:
         )
     for post, done in by_kind["restore"]:
         holders = members.get(max((view for view in safe if view < post["view"]), default=0), [])
-        may_be_lost = (
-            job.fields["kept"] == "memory" and len(set(holders) - set(members[post["view"]])) > 1
-        )
+        gone = {int(name.split(".")[0]) for name in set(holders) - set(members[post["view"]])}
+        lost_hosts = {line["host"] for line in by_verb["start"] if line["rank"] in gone}
+        may_be_lost = job.fields["kept"] == "memory" and len(lost_hosts) > 1
         rule(
             "K2 a checkpoint outlives one host",
             done.fields["code"] != "bad_checkpoint" or may_be_lost,

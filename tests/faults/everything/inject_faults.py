@@ -3,6 +3,7 @@
 The seed picks the size, the settings and the faults. FAULTS, RANKS, TIMEOUT and member.cpp's variables override it.
 """
 
+import glob
 import os
 import random
 import signal
@@ -22,6 +23,9 @@ PROFILES = {
     "network": "split link pause trapstop reset corrupt regroup slow",
     "hiccups": "reset corrupt slow slow link pause trapstop split keeperkill keeperpause",
     "shrinking": "shrink shrink shrink link reset keeperkill keeperpause regroup",
+    "hosts": "hostkill hostkill hostpause exit exit kill close split link regroup keeperkill oldlog",
+    "stalls": "hostpause hostpause pause link keeperpause keepercut keeperkill close",
+    "exits": "exit exit exit reset corrupt regroup pause keeperkill",
     "all": "kill trap trapstop close zombie regroup two slow keeperkill keeperpause keepercut pause split link reset corrupt",
 }
 PROFILE = os.environ.get("PROFILE", list(PROFILES)[SEED % len(PROFILES)])
@@ -38,6 +42,13 @@ COMMON = {
     "FOLDER": os.path.abspath("saves") if KEPT == "folder" else "",
 }
 job = Job(SIZE, folder=dice.random() < 0.5, LANDFALL_PEER_TIMEOUT=TIMEOUT, LANDFALL_JOIN_TIMEOUT=20)
+PER_HOST = int(os.environ.get("PER_HOST", "1"))
+job.hosts = [job.hosts[rank // PER_HOST] for rank in range(SIZE)]
+if os.environ.get("KEEPER_WITH_RANKS") == "1":
+    job.keeper_hosts = job.hosts[:1]
+if not job.folder:
+    sh("cat >hosts", "".join(host.address + "\n" for host in job.hosts))
+    job.env["LANDFALL_KEEPER"] = job.keeper_hosts[0].address + ":7100"
 record = open("faults", "w", buffering=1)  # noqa: SIM115 It is written until the process ends.
 lives: list["Life"] = []
 current: dict[int, "Life"] = {}
@@ -72,7 +83,7 @@ class Life:
             }
             with open(f"orders-{self.number}", "wb") as orders:
                 orders.write(bytes(64))
-            note(f"start life={self.number} rank={rank} # {env}")
+            note(f"start life={self.number} rank={rank} host={rank // PER_HOST} # {env}")
             self.child = Process(
                 f"life{self.number}",
                 job.hosts[rank],
@@ -149,6 +160,27 @@ def harm_rank(kind: str, life: Life) -> None:
             time.sleep(dice.random() * 0.3)
             current[(life.rank + 1) % SIZE].kill()
         time.sleep(dice.choice([0.02, 0.3, span()]))
+    elif kind == "exit":
+        life.order(6, dice.choice([1, 2, 2, 3]))
+        life.order(1, dice.choice([1, 4, 5, 6, 7, 11]))
+        until(life.is_over, 10)
+    elif kind == "hostpause":
+        beside = [each for each in lives if each.child.host is life.child.host]
+        for each in beside:
+            note(f"pause life={each.number}")
+            each.child.stop()
+        time.sleep(span())
+        for each in beside:
+            each.child.resume()
+            note(f"resume life={each.number}")
+    elif kind == "hostkill":
+        with keeping, births:
+            for each in lives:
+                if each.child.host is life.child.host:
+                    each.kill()
+            if life.child.host in job.keeper_hosts:
+                harm_keeper("keeperkill")
+        time.sleep(dice.choice([0.02, 0.3, span()]))
     elif kind == "shrink":
         with keeping:
             life.kill()
@@ -175,7 +207,7 @@ def harm_rank(kind: str, life: Life) -> None:
 def harm_network(kind: str, rank: int) -> None:
     host, others = job.hosts[rank], [each for each in job.hosts if each is not job.hosts[rank]]
     if kind == "split":
-        side = dice.sample(job.hosts, dice.randint(1, (SIZE - 1) // 2))
+        side = dice.sample(job.hosts, dice.randint(1, (SIZE // PER_HOST - 1) // 2))
         for life in lives:
             if life.child.host in side:
                 note(f"cut life={life.number}")
@@ -205,8 +237,14 @@ def harm_network(kind: str, rank: int) -> None:
 
 def harm_keeper(kind: str) -> None:
     global keeper
-    if kind == "keeperkill":
+    if kind in ("keeperkill", "oldlog"):
         keeper.kill()
+        if kind == "oldlog":
+            KINDS.remove(kind)  # A second loss of entries is a known issue.
+            entries = sorted(glob.glob("job/log-*[0-9]"), key=lambda name: (len(name), name))
+            for entry in entries[dice.choice([0, len(entries) // 2, -1]) :]:
+                note(f"lost # {entry}")
+                os.remove(entry)
         time.sleep(span())
         keeper = job.keeper()
         time.sleep(1.5)
@@ -223,7 +261,7 @@ def harm(end: float) -> None:
         if kind in ("split", "keepercut", "link", "reset", "corrupt"):
             with network:
                 harm_network(kind, rank)
-        elif kind.startswith("keeper"):
+        elif kind.startswith("keeper") or kind == "oldlog":
             with keeping:
                 harm_keeper(kind)
         elif kind != "none":

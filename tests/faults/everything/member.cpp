@@ -18,6 +18,7 @@ using u64 = unsigned long;
 long setting(const char* name, long usual = 0) { return getenv(name) ? atol(getenv(name)) : usual; }
 bool planted(std::string_view name) { return getenv("PLANT") && name == getenv("PLANT"); }
 const u64 life = setting("LIFE"), at_once_share = setting("AT_ONCE"), big = setting("BIG", 3 << 20);
+const u64 depth = setting("DEPTH", 3);
 const bool is_solver = setting("SOLVER"), commits = setting("COMMITS");
 const bool plants_late = planted("late"), plants_byte = planted("byte");
 constexpr PartId part_count = 7;
@@ -44,7 +45,7 @@ const int record = file("life-", O_WRONLY | O_APPEND);
 std::atomic<long>* const unrun =
     mapped("jobs-", job_slots);  // When each job that has yet to run was queued.
 std::atomic<long>* const orders = mapped("orders-", 8);
-enum Order { to_close, trap_point, trap_signal, to_regroup, slow_pages, to_rest };
+enum Order { to_close, trap_point, trap_signal, to_regroup, slow_pages, to_rest, to_exit };
 enum Point {
   push_by_library = 1,
   push_by_idle_worker,
@@ -71,6 +72,10 @@ void trap(long point) {
   if (orders[trap_point] != point || !orders[trap_point].exchange(0)) return;
   note("trap point=%ld", point);
   sleep_for(dice(3) * 10ms);
+  if (const long way = orders[to_exit]) {
+    note("%s", "closing");
+    return std::thread([way] { way == 1 ? quick_exit(0) : exit(way == 2 ? 0 : 3); }).detach();
+  }
   kill(getpid(), orders[trap_signal]);
 }
 
@@ -167,7 +172,7 @@ std::shared_ptr<void> room(u64 size) {
   return memory;
 }
 u64 words_for(u64 seed) {
-  const u64 kind = mix(seed) >> 8 & 63;
+  const u64 kind = (mix(seed) >> 20) % depth < 3 ? mix(seed) >> 8 & 63 : 0;
   return (mix(seed + 1) >> 8) % (kind < 30                ? 64
                                  : is_solver || kind < 52 ? 1500
                                  : kind < 62              ? 40000
@@ -433,8 +438,9 @@ void work(const View& view, Checkpoints& checkpoints) {
   if (!is_solver) publish(store, number, 0);
   while (!orders[to_close] && !orders[to_regroup].exchange(0)) {
     const u64 seed = mix(number << 32 | ++step);
+    const u64 many = (seed >> 20) % 4 == 0 ? depth : 3;
     for (const Rank peer : view.members()) {
-      for (u64 n = 0; n < (is_solver ? 1 : 3); ++n) {
+      for (u64 n = 0; n < (is_solver ? 1 : many); ++n) {
         const u64 out = mix(seed + self * 4096 + peer * 8 + n),
                   in = mix(seed + peer * 4096 + self * 8 + n);
         send(view.channel(), number, peer, (out >> 8) % 6, words_for(out), tally);
@@ -456,8 +462,10 @@ void work(const View& view, Checkpoints& checkpoints) {
       }
     }
     if (!is_solver) {
-      for (u64 n = 0; n < 3; ++n) collective(view, mix(~seed + n), tally);
-      get(store, number, {{view.members()[dice(view.members().size())], 0}}, tally);
+      for (u64 n = 0; n < many; ++n) {
+        collective(view, mix(~seed + n), tally);
+        get(store, number, {{view.members()[dice(view.members().size())], 0}}, tally);
+      }
     }
     if (!tally.wait(true)) return;
     if (step % (is_solver ? 200 : 2) == 0 && !save(view, checkpoints, step, mine, tally)) return;
