@@ -203,7 +203,7 @@ def check_messages() -> None:
         elif done:
             rule("M3 what is not_delivered never arrives", done["delivery"] == 2, got, done)
     unrun: defaultdict[int, list[int]] = defaultdict(list)
-    for life, end in ended.items():
+    for life in ended:
         if life in joined:
             with open(f"jobs-{life}", "rb") as jobs:
                 unrun[rank_of[life]] += filter(None, array.array("q", jobs.read()))
