@@ -1,7 +1,6 @@
 // Healthy peers that the simulator shows to be lost.
 
 #include "tests/known_issues/known_issue.hpp"
-#include "tests/sim/run.hpp"
 #include "tests/sim/scripts/script.hpp"
 
 namespace landfall::sim {
@@ -52,13 +51,6 @@ TEST(FalseLoss, NoTileToSelfFailsFromResetsOfARankWithATurnEveryHalfSecond) {
     }
     script.run_for(20s);
   });
-}
-
-/// In this large schedule, rank 53 has a proxy and 64 sockets among 190 busy hosts.
-TEST(HeavyFalseLoss, NotBehindAProxyWithFewSocketsAmongManyBusyHosts) {
-  const KnownIssue issue("healthy_pair|error_deadline|settles");
-  for (const Violation& violation : run_schedule(7'000'094, nullptr, Scale::large).violations)
-    ADD_FAILURE() << violation.rule << ": " << violation.text;
 }
 
 }  // namespace

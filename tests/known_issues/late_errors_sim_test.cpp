@@ -80,11 +80,25 @@ TEST(LateError, NotInAnOldProcessThatNoRankCalls) {
   EXPECT_TRUE(awaited.done) << "it is pending after 10 s";
 }
 
+/// Until they stop too, handshakes prove that rank 1 runs. Nothing else from there gets through.
+TEST(LateError, NotWhenOnlyHandshakesPassAndThenStop) {
+  const KnownIssue issue(late);
+  Script script({});
+  const Record& send = script.send(0, 1);
+  script.run_for(1s);
+  script.add_noise(1, 0, 30s, handshake_bytes);
+  script.receive(1, 0);
+  script.run_for(6s);
+  script.harm_all_calls(0, 1, {.kind = Harm::Kind::drop_syn}, 20s);
+  script.run_for(4s);
+  EXPECT_TRUE(send.done) << "it is pending after 10 s";
+}
+
 /// Which seeds are late changes with the protocol. Under 1 in 1,000 is, and more is a new bug.
 TEST(LateError, NotInSchedulesOfFlows) {
   int failing = 0;
   for (std::uint64_t seed = 1; seed <= 500; ++seed) {
-    const KnownIssue issue("no_stall|error_deadline|settles");
+    const KnownIssue issue("no_stall|error_deadline|settles", KnownIssue::Shows::rarely);
     const Outcome outcome = run_schedule(seed, nullptr, Scale::flows);
     for (const Violation& violation : outcome.violations)
       ADD_FAILURE() << violation.rule << ": " << violation.text << ", in seed " << seed;

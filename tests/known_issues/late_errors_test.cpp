@@ -74,35 +74,5 @@ TEST(LateError, NotForATileFromAHostWhoseAddressHasChanged) {
   job.kill({0, 1, 2});
 }
 
-TEST(LateError, NotWhenRecordsComeInWhileLargePacketsAreDropped) {
-  Scenario job({.ranks = 2, .own_networks = true});
-  job.start([&](Node& node) {
-    job.mark("joined");
-    job.await("slow");
-    std::vector<Transfer> transfers;
-    transfers.reserve(800);
-    for (int record = 0; record < 800; ++record) {
-      transfers.push_back(node.rank() == 1 ? send(node, 0, tag, pattern(4000))
-                                           : receive(node, 1, tag, 4000));
-    }
-    job.mark("ready");
-    job.await("fault");
-    if (node.rank() == 0) {
-      const KnownIssue issue("s after the fault", KnownIssue::Shows::rarely);
-      EXPECT_TRUE(job.fails_in_time(send(node, 1, never_received, pattern(4000))));
-    }
-    job.linger("checked");
-  });
-  job.await("joined", 2);
-  job.run_on(1, {"/sbin/tc", "qdisc", "replace", "dev", job.processes().interface(), "root", "tbf",
-                 "rate", "800kbit", "burst", "16k", "latency", "200ms"});
-  job.mark("slow");
-  job.await("ready", 2);
-  std::this_thread::sleep_for(1s);
-  job.inject([&] { filter_input(job, 1, "meta length gt 1000 drop"); });
-  job.await("checked", 2);
-  job.kill({0, 1});
-}
-
 }  // namespace
 }  // namespace landfall::test

@@ -20,7 +20,7 @@ constexpr std::uint64_t by_other_address = static_cast<std::uint64_t>(Route::Kin
 constexpr std::uint64_t first_relay = static_cast<std::uint64_t>(Route::Kind::detour);
 
 /// With fewer, searches for several peers at once would take turns for longer than sessions wait.
-constexpr std::size_t enough_sockets = 16;
+constexpr std::size_t enough_sockets = 128;
 
 Relay::Pair pair_of(const wire::Greeting& request) {
   return std::minmax({request.sender.rank, static_cast<Rank>(request.session)});

@@ -143,29 +143,39 @@ TEST(Detour, ThatOneEndHasFoundCarriesTheOtherEndsTilesAtOnce) {
   }
 }
 
-/// Rank 9 is heard by only two others, and a second cut then takes the relay of its tiles.
-TEST(Detour, ThatASecondCutBreaksHoldsUpNoTileWhileRecordsPass) {
+/// On busy hosts, rank 9 needs 16 detours at once, and only two ranks can relay for it. A second
+/// cut then takes one of those from rank 10.
+TEST(Detour, ThatManyPeersOfOneBusyRankNeedHoldsUpNoTile) {
   constexpr Rank size = 19;
-  for (const Rank relay : {2, 8, 15}) {
-    sweep(0s, 6s, 1s, [&](Duration between) {
-      Script script({.size = size});
-      const Rank other_relay = relay + 3;
-      script.run_until_done(script.transfer(9, 10, tile_bytes).send);
-      for (const Rank rank : ranks(0, size)) {
-        if (rank != 9 && rank != relay && rank != other_relay) script.cut(9, rank, 25s);
+  std::vector<Rank> peers = ranks(0, size);
+  std::erase(peers, 9);
+  for (const Rank lost_relay : {2, 3}) {
+    Script script({.size = size, .config = {.eager_bytes = 1024}, .seed = lost_relay});
+    for (const Rank rank : ranks(0, size)) {
+      script.process(rank).process().engine().messaging().limit_steps_per_turn(1024);
+      script.starve(rank, 20ms + rank * 1ms, outage);
+    }
+    for (const Rank peer : peers) script.transfer(9, peer, 4000);
+    script.run_for(1s);
+    for (const Rank peer : peers) {
+      if (peer != 2 && peer != 3) script.cut(9, peer, outage);
+    }
+    std::vector<Transfer> tiles;
+    for (Duration time{}; time < 11s; time += 250ms) {
+      if (time == 4s) script.cut_both_ways(10, lost_relay, outage);
+      for (const Rank peer : peers) {
+        script.transfer(9, peer, 8, 1);
+        tiles.push_back(script.transfer(9, peer, 4000));
+        tiles.push_back(script.transfer(peer, 9, 4000));
       }
-      std::vector<Transfer> tiles;
-      for (Duration time{}; time < 14s; time += 500ms) {
-        if (time == between) script.cut_both_ways(10, other_relay, 15s);
-        script.transfer(9, 10, 8, 1);
-        tiles.push_back(script.transfer(9, 10, tile_bytes));
-        script.run_for(500ms);
-      }
-      script.run_for(12s);
-      EXPECT_THAT(tiles, Each(Arrived()));
-      for (const Transfer& tile : tiles)
-        EXPECT_LT(seconds(tile.receive.done.time - tile.receive.posted.time), 5) << tile;
-    });
+      script.run_for(250ms);
+    }
+    script.run_for(outage);
+    EXPECT_THAT(script.losses(), IsEmpty());
+    Duration longest{};
+    for (const Transfer& tile : tiles)
+      longest = std::max(longest, tile.receive.done.time - tile.receive.posted.time);
+    EXPECT_LT(seconds(longest), 5);
   }
 }
 

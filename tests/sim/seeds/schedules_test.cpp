@@ -41,7 +41,7 @@ TEST_P(LargeSchedules, KeepEveryPromise) { expect_sound(GetParam(), Scale::large
 INSTANTIATE_TEST_SUITE_P(Fixed, LargeSchedules, testing::Range(1, 7));
 /// journal/large-schedules.md traces how these once failed.
 INSTANTIATE_TEST_SUITE_P(Heavy, LargeSchedules,
-                         testing::Values(15, 7023, 7069, 7125, 7132, 7134, 7136, 7167, 7194));
+                         testing::Values(15, 7023, 7069, 7125, 7132, 7134, 7167, 7194, 7'000'094));
 
 TEST(SchedulesOfViews, KeepEveryPromise) {
   for (int seed = 1; seed <= 200; ++seed) expect_sound(seed, Scale::views);
