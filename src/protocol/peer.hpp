@@ -55,6 +55,7 @@ struct Link : Connection {
   Time unreported_since = never;  ///< Since when this node has owed an acknowledgement.
   Time lane_held_since = never;   ///< By a posting thread that should have left it.
   Time heard_at{};
+  std::int32_t held_up_ms = 0;  ///< For the next frame about the connection.
   Duration first_round_trip{};  ///< In its handshake, with both ends' waits for a core.
   // What the peer has said of this end's stream, in acknowledgements or by relay.
   std::uint64_t partial_bytes = 0;  ///< Of the frame that is under way.

@@ -80,6 +80,16 @@ TEST(LateError, NotInAnOldProcessThatNoRankCalls) {
   EXPECT_TRUE(awaited.done) << "it is pending after 10 s";
 }
 
+/// Each attempt takes 4 s, since a slow answer may be that of a busy peer.
+TEST(LateError, NotOnALongPathThatDropsLargePackets) {
+  const KnownIssue issue(late);
+  Script script({.physics = {.latency = 150ms}, .warm_up = 3s});
+  script.swallow(0, 1, 40s, 1500);
+  const Transfer transfer = script.transfer(0, 1, 4000);
+  script.run_for(10s);
+  EXPECT_TRUE(transfer.send.done) << "it is pending after 10 s";
+}
+
 /// Until they stop too, handshakes prove that rank 1 runs. Nothing else from there gets through.
 TEST(LateError, NotWhenOnlyHandshakesPassAndThenStop) {
   const KnownIssue issue(late);

@@ -27,12 +27,24 @@ void StallJudge::set_suspected(Rank peer, bool is_suspected) {
   }
 }
 
+void StallJudge::note_held_up(Rank peer, Duration age, bool was_trouble) {
+  const Time since = now() - age;
+  const Span* const earlier = hold_up_before(peer, since);
+  held_up_[peer] = {earlier != nullptr ? std::min(earlier->since, since) : since, now(),
+                    was_trouble ? since : never};
+}
+
+const StallJudge::Span* StallJudge::hold_up_before(Rank peer, Time time) const {
+  const auto found = held_up_.find(peer);
+  const bool is_near = found != held_up_.end() && time <= found->second.until + 5 * config_.pace();
+  return is_near ? &found->second : nullptr;
+}
+
 void StallJudge::note_fault(Rank peer, StallTimer& timer, const Fault& fault,
                             std::string_view why) {
   timer.note_fault(fault, now());
-  const auto held_up = held_up_.extract(peer);
-  if (held_up && timer.started_at() <= held_up.mapped().until + 5 * config_.pace())
-    timer.note_fault({held_up.mapped().since, {}, 0}, now());
+  if (const Span* const hold_up = hold_up_before(peer, timer.started_at()))
+    timer.note_fault({hold_up->troubled_since, {}, 0}, now());
   if (timer.faults() < StallTimer::fewest_faults || peer == config_.rank) return;
   const auto ms_since = [this](Time time) {
     return static_cast<std::uint32_t>(std::max(now() - time, Duration::zero()) / 1ms);
@@ -45,6 +57,8 @@ void StallJudge::note_fault(Rank peer, StallTimer& timer, const Fault& fault,
 
 void StallJudge::review(const Transfer& transfer, StallTimer& timer, Time owed_since,
                         std::string_view last_fault) {
+  if (const Span* const hold_up = hold_up_before(transfer.peer, owed_since))
+    owed_since = std::min(owed_since, hold_up->since);
   const auto suspect = suspects_.find(transfer.peer);
   const bool is_due = timer.review(now(), suspect == suspects_.end() ? never : suspect->second,
                                    config_, owed_since);

@@ -22,8 +22,8 @@ class StallJudge {
   [[nodiscard]] Time now() const;
   void handle_tick();
   /// The peer's announcements have been held up until now. If its tiles fail as soon as they are
-  /// pulled, that is still the same trouble, and its clock runs on.
-  void note_held_up(Rank peer, Duration age) { held_up_[peer] = {now() - age, now()}; }
+  /// pulled, they have been owed since then, and a trouble is still the same one.
+  void note_held_up(Rank peer, Duration age, bool was_trouble);
   void note_chunk(Rank peer) { held_up_.erase(peer); }
   /// The sender hears of it too, once attempts keep failing.
   void note_fault(Rank peer, StallTimer& timer, const Fault& fault, std::string_view why);
@@ -37,7 +37,11 @@ class StallJudge {
   struct Span {
     Time since;
     Time until;
+    Time troubled_since;
   };
+
+  /// Null unless one lasted until about `time`.
+  [[nodiscard]] const Span* hold_up_before(Rank peer, Time time) const;
 
   const Config& config_;
   BulkHost& host_;

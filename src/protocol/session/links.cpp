@@ -277,7 +277,10 @@ void Links::flush(Peer& peer) {
   if (error == 0 && (!link.holds_output() || link.held_until != never)) {
     bool hold = may_hold_confirms(peer);
     if (!std::exchange(link.sync_sent, true)) {
-      writer.add(sync_frame(peer));
+      const bool is_troubled = peer.stall.started_at() != never;
+      report_hold_up(peer, is_troubled ? peer.stall.started_at() : peer.stall.owed_since(),
+                     is_troubled);
+      writer.add(link_frame(peer, FrameType::sync));
     }
     const std::uint64_t sent_before = peer.stream.sent;
     if (link.synced && !link.retiring) write_stream(peer, writer);
@@ -369,6 +372,7 @@ wire::Frame Links::link_frame(Peer& peer, FrameType type) const {
           .tag = Tag{peer.in.invitation.share_kib} << 10,
           .id = peer.link->unfinished_bytes(),
           .size = peer.stream.reported,
+          .priority = std::exchange(peer.link->held_up_ms, 0),
           .extra = peer.in.invitation.may_push};
 }
 

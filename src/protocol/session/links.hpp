@@ -117,8 +117,8 @@ class Links {
                                  bool with_payload = false);
   void note_confirm(Peer& peer, std::uint64_t id);
   [[nodiscard]] bool is_progress_up_to(const Peer& peer, std::uint64_t acknowledged) const;
-  wire::Frame sync_frame(Peer& peer) const;
-  void note_held_up(const Peer& peer, const wire::Frame& sync);
+  void report_hold_up(Peer& peer, Time since, bool was_trouble);
+  void take_hold_up(const Peer& peer, std::int32_t held_up_ms);
   void ask_for_arrivals(Peer& peer);
   void send_arrivals(const Peer& peer, wire::Notice::Kind kind, const wire::Arrivals& arrivals);
   void note_arrivals(Peer& peer, std::uint64_t frames, std::uint64_t partial_bytes);

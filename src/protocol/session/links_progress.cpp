@@ -155,20 +155,20 @@ void Links::note_confirm(Peer& peer, std::uint64_t id) {
     peer.stall.note_arrival();
 }
 
-wire::Frame Links::sync_frame(Peer& peer) const {
-  wire::Frame frame = link_frame(peer, wire::FrameType::sync);
-  const Duration held_up = context_.now() - std::min(context_.now(), peer.stall.started_at());
-  if (peer.out.pending > 0)
-    frame.priority = static_cast<std::int32_t>(std::min<Duration>(held_up, 24h) / 1ms);
-  return frame;
+/// Only the sender sees its announcements held up, and only the receiver will see their tiles fail.
+void Links::report_hold_up(Peer& peer, Time since, bool was_trouble) {
+  if (peer.out.pending == 0 || since > context_.now() - 2 * context_.config.pace()) return;
+  const auto ms = static_cast<std::int32_t>(std::min<Duration>(context_.now() - since, 24h) / 1ms);
+  peer.link->held_up_ms = was_trouble ? ms : -ms;
+  if (peer.link->synced) peer.link->ack_owed = true;
 }
 
-/// Only the sender has seen its announcements held up, and only this end will see their tiles fail.
-void Links::note_held_up(const Peer& peer, const wire::Frame& sync) {
-  // Between slow hosts, a tile needs the whole of its own time to get going.
-  if (sync.priority <= 0 || peer.link->first_round_trip > 2 * context_.config.pace()) return;
-  context_.host.tell_bulk([rank = peer.rank(), age = 1ms * sync.priority](Bulk& bulk) {
-    bulk.note_held_up(rank, age);
+void Links::take_hold_up(const Peer& peer, std::int32_t held_up_ms) {
+  // Between slow hosts, a tile needs the whole of a hiccup's time to get going.
+  const bool was_trouble =
+      held_up_ms > 0 && peer.link->first_round_trip <= 2 * context_.config.pace();
+  context_.host.tell_bulk([=, rank = peer.rank()](Bulk& bulk) {
+    bulk.note_held_up(rank, std::chrono::abs(1ms * held_up_ms), was_trouble);
   });
 }
 
@@ -211,7 +211,10 @@ void Links::note_arrivals(Peer& peer, std::uint64_t frames, std::uint64_t partia
   Link& link = *peer.link;
   if (frames < peer.stream.arrived) return;
   if (std::exchange(peer.stream.arrived, frames) < frames) {
-    if (link.synced) link.arriving_since = std::min(link.arriving_since, context_.now());
+    if (link.synced) {
+      link.arriving_since = std::min(link.arriving_since, context_.now());
+      report_hold_up(peer, link.waiting_since, false);
+    }
     is_progress_up_to(peer, frames) ? note_progress(peer) : note_answer(peer);
   }
   if (partial_bytes <= link.partial_bytes) return;

@@ -214,6 +214,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   if (link.synced == (frame.type == FrameType::sync)) return false;
   link.awaits_pong = false;
   note_arrivals(peer, frame.size, frame.id);
+  if (frame.priority != 0) take_hold_up(peer, frame.priority);
   peer.out.allowance.set_share(frame.channel, static_cast<std::uint32_t>(frame.tag));
   peer.out.push.is_invited = frame.extra != 0;
   peer.out.bundling = link.is_short ? static_cast<Bundling>(frame.patient) : Bundling::declined;
@@ -227,7 +228,6 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   if (frame.type == FrameType::sync) {
     link.synced = peer.has_synced = true;
     peer.stall.note_sync(has_message_before(peer, stream.sent));
-    note_held_up(peer, frame);
     stream.rewind();
     messaging_.outbox().rewind(peer, stream.sent);
     link.waiting_since = never;

@@ -67,6 +67,7 @@ class StreamStall {
   }
   [[nodiscard]] bool has_faults() const { return timer().faults() > 0; }
   [[nodiscard]] bool is_idle() const { return owed_since_ == never && !trouble_; }
+  [[nodiscard]] Time owed_since() const { return owed_since_; }
   [[nodiscard]] Time started_at() const { return timer().started_at(); }
   [[nodiscard]] Time last_fault_at() const { return timer().last_fault_at(); }
   [[nodiscard]] std::string describe(Time now) const;

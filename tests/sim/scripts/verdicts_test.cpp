@@ -129,6 +129,18 @@ TEST(LateError, NotWhenAPathSwallowsDataInSeveralWays) {
   });
 }
 
+TEST(LateError, NotWhenAShortPauseHoldsUpTheAnnouncementOfATileThatCannotCross) {
+  sweep(600ms, 1400ms, 400ms, [](Duration pause) {
+    Script script({.config = {.eager_bytes = 0}});
+    script.run_until_done(script.transfer(0, 1, 0).send);
+    script.pause(1, pause);
+    script.add_noise(0, 1, outage, 1500);
+    const Transfer transfer = script.transfer(0, 1, 8000);
+    script.run_for(error_deadline);
+    EXPECT_THAT(transfer.send, LostItsPeer());
+  });
+}
+
 /// With so few sockets, the two ends turn most of each other's trials away.
 TEST(Detour, ThatOneEndHasFoundCarriesTheOtherEndsTilesAtOnce) {
   for (const std::size_t spared : spared_by_noise) {
