@@ -39,6 +39,23 @@ TEST(FalseLoss, NotBehindAQueueOfThreeSeconds) {
   script.network().machine(0).delay = {};
 }
 
+/// A new connection takes longer than the time between two resets. About a third of the seeds fail.
+TEST(FalseLoss, NotFromResetsOfARankWithATurnEveryHalfSecond) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    const KnownIssue issue(a_loss);
+    Script script({.physics = {.socket_bytes = 300}, .seed = seed});
+    script.starve(1, 550ms, 30s);
+    script.transfer(0, 1, 4000);
+    script.transfer(1, 0, 4000);
+    for (int times = 0; times < 6; ++times) {
+      script.run_for(2s);
+      script.reset_connections(0);
+    }
+    script.run_for(20s);
+    EXPECT_THAT(script.losses(), IsEmpty());
+  }
+}
+
 TEST(FalseLoss, NoTileToSelfFailsFromResetsOfARankWithATurnEveryHalfSecond) {
   sweep(2s, 4s, 500ms, [](Duration between) {
     const KnownIssue issue("explained_outcome");

@@ -32,21 +32,6 @@ TEST(FalseLoss, NotFromAShortCutOfARankWithATurnEveryFewTenthsOfASecond) {
   });
 }
 
-TEST(FalseLoss, NotFromResetsOfARankWithATurnEveryHalfSecond) {
-  sweep(2s, 4s, 500ms, [](Duration between) {
-    Script script({.physics = {.socket_bytes = 300}});
-    script.starve(1, 550ms, 30s);
-    script.transfer(0, 1, 4000);
-    script.transfer(1, 0, 4000);
-    for (int times = 0; times < 6; ++times) {
-      script.run_for(between);
-      script.reset_connections(0);
-    }
-    script.run_for(20s);
-    EXPECT_THAT(script.losses(), IsEmpty());
-  });
-}
-
 /// That timeout allows a round trip of 10 s.
 TEST(FalseLoss, NotOnARoundTripOfOverEightSecondsWithALongTimeout) {
   Script script({.config = {.peer_timeout = 30s}});
