@@ -1,6 +1,7 @@
 #include "launch/launch_log.hpp"
 
 #include "bootstrap/background.hpp"
+#include "bootstrap/directory/full_folder.hpp"
 #include "launch/system.hpp"
 
 namespace landfall::launch {
@@ -50,6 +51,7 @@ LaunchLog::~LaunchLog() {
 }
 
 void LaunchLog::use_log(const std::function<void(membership::Log&)>& step) try {
+  lacked_room_ = false;
   if (is_given_up_) return;
   if (!membership::uses_folder(launch_) || !is_still_wanted_) return step(*log_);
   auto done =
@@ -63,6 +65,8 @@ void LaunchLog::use_log(const std::function<void(membership::Log&)>& step) try {
     return;
   }
   done.get();
+} catch (const bootstrap::FullFolder&) {
+  lacked_room_ = true;
 } catch (const Exception&) {  // NOLINT(bugprone-empty-catch)
   // A log that cannot be used, as when a rank has removed the job folder, must not end a healthy
   // job. Errors then come later, and a replacement's `join` fails and gives the cause.

@@ -39,6 +39,8 @@ class LaunchLog {
   void finish(std::span<const Rank> ranks);
   /// For a retired rank that will not be started again, so that no view waits for that.
   void give_up(Rank rank);
+  /// Whether the last call entered nothing because the job folder was full.
+  [[nodiscard]] bool lacked_room() const { return lacked_room_; }
 
   /// Reads what others have entered.
   void refresh();
@@ -58,6 +60,7 @@ class LaunchLog {
   std::shared_ptr<membership::Log> log_ = std::make_shared<membership::Log>(storage_);
   Options launch_;
   bool is_given_up_ = false;
+  bool lacked_room_ = false;
   std::function<bool(Clock::duration)> is_still_wanted_;
   std::map<Rank, std::pair<const membership::Job*, std::uint64_t>> last_retirements_;
   std::string address_;

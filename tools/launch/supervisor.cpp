@@ -186,11 +186,15 @@ class Supervisor {
       end_watch_ ? ranks_.end_if_stopped(rank) : ranks_.process(rank).signal(SIGKILL);
   }
 
-  /// Signals and deadlines are seen to meanwhile. Only a recovery, and the proof of one, need the
-  /// log.
-  bool wait_for_log(Clock::duration waited) {
+  /// What cannot wait for the job folder.
+  void see_to_deadlines() {
     for (const int number : signals_.take(Clock::now())) handle_signal(number);
     if (deadline_ && Clock::now() >= *deadline_) escalate();
+  }
+
+  /// Only a recovery, and the proof of one, need the log.
+  bool wait_for_log(Clock::duration waited) {
+    see_to_deadlines();
     if (waited < time_for_the_log) return true;
     if (waited == time_for_the_log) say("the job folder does not answer");
     bool have_all_ended = true;
@@ -307,12 +311,25 @@ class Supervisor {
     }
   }
 
+  /// No replacement could join, so each would only use up a restart or a spare host.
+  [[nodiscard]] bool must_wait_for_room() const {
+    return log_->lacked_room() && phase_ == Phase::running && recovery_.is_on() &&
+           std::ranges::any_of(live_,
+                               [&](Rank rank) { return !ranks_.process(rank).wait_for(0ms); });
+  }
+
   /// Ranks that end together get one entry, so that their replacements need only one roll call.
   void enter_in_log(const std::vector<Ending>& ended) {
     std::vector<Rank> finished;
     std::vector<Rank> failed;
     for (const Ending& end : ended) (end.exit.ok() ? finished : failed).push_back(end.rank);
     log_->retire(failed);
+    if (must_wait_for_room()) say("the job folder is full; the recovery waits for room");
+    while (must_wait_for_room()) {
+      std::this_thread::sleep_for(log_period);
+      see_to_deadlines();
+      log_->retire(failed);
+    }
     // Only a replacement, or a view after a failure, has to know of these.
     if (recovery_.is_on()) log_->finish(finished);
   }

@@ -10,6 +10,7 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "bootstrap/directory/full_folder.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/text.hpp"
 #include "os/descriptor.hpp"
@@ -139,7 +140,11 @@ void PrivateFolder::give_up_on(const std::string& draft) const {
 }
 
 void PrivateFolder::fail_to_write() const {
-  give_up("cannot write to the job folder {}: {}", path_, errno_text());
+  const bool is_full = errno == ENOSPC || errno == EDQUOT;
+  const std::string text =
+      fmt::format("cannot write to the job folder {}: {}", path_, errno_text());
+  if (is_full) throw FullFolder(ErrorCode::join_failed, text);
+  give_up("{}", text);
 }
 
 }  // namespace landfall::bootstrap
