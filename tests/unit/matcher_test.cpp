@@ -78,7 +78,10 @@ class Matching : public testing::TestWithParam<unsigned> {
     if (posted_.empty()) return;
     Operation& first = **std::next(posted_.begin(), below(posted_.size()));
     const std::uint64_t last_order = receives_.size();
-    for (Cancellation spreading(matcher_, first, last_order); !spreading.is_done();) {
+    const Cancellation::Request request{first.order, Matcher::name_of(*first.posted_in),
+                                        last_order};
+    for (Cancellation spreading(matcher_, {first.tag, first.channel}, request);
+         !spreading.is_done();) {
       if (Operation* const next = spreading.step()) matcher_.cancel_from(*next, last_order);
       if (below(8) == 0) post();
     }

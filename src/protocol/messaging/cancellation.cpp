@@ -8,9 +8,9 @@ using Kind = ReceiveQueue::Kind;
 
 }  // namespace
 
-Cancellation::Cancellation(Matcher& matcher, const Operation& receive, std::uint64_t last_order)
-    : matcher_(matcher), tag_{receive.tag, receive.channel}, last_order_(last_order) {
-  doomed_.push({receive.order, Matcher::name_of(*receive.posted_in)});
+Cancellation::Cancellation(Matcher& matcher, const Key& tag, const Request& request)
+    : matcher_(matcher), tag_(tag), last_order_(request.last_order) {
+  doomed_.push({request.order, request.queue});
 }
 
 Operation* Cancellation::step() {

@@ -19,8 +19,15 @@ namespace landfall::protocol {
 /// Between steps, receives may be posted or fail, but none on the tag may match.
 class Cancellation {
  public:
-  /// Receives that are posted after `last_order` are spared.
-  Cancellation(Matcher& matcher, const Operation& receive, std::uint64_t last_order);
+  /// All that a cancel holds while it waits for its turn. Half a million may, and giving back much
+  /// more memory than this at once takes the allocator over 10 ms.
+  struct Request {
+    std::uint64_t order;
+    Matcher::QueueName queue;
+    std::uint64_t last_order;  ///< Receives that are posted after it are spared.
+  };
+
+  Cancellation(Matcher& matcher, const Key& tag, const Request& request);
 
   /// May return the first receive of a queue to go, which the caller must pass to
   /// `Matcher::cancel_from`. They come oldest first.

@@ -99,14 +99,16 @@ void Inbox::cancel(Operation& receive) {
   if (!matcher_.has_wildcards_on(tag) && !is_cancelling_on(tag))
     return cancel_from(receive, last_order);
 
-  std::list<Cancellation>& line = cancellations_[tag];
-  line.emplace_back(matcher_, receive, last_order);
+  std::deque<Cancellation::Request>& line = cancellations_[tag];
+  line.push_back({receive.order, Matcher::name_of(*receive.posted_in), last_order});
   if (line.size() > 1) return;
-  backlog_.run([this, tag, &line] {
-    Cancellation& oldest = line.front();
-    if (Operation* const first = oldest.step()) cancel_from(*first, oldest.last_order());
-    backlog_.charge(oldest.last_work() / ranks_per_step);
-    if (oldest.is_done()) line.pop_front();
+  backlog_.run([this, tag, &line, oldest = std::optional<Cancellation>()]() mutable {
+    if (!oldest) oldest.emplace(matcher_, tag, line.front());
+    if (Operation* const first = oldest->step()) cancel_from(*first, oldest->last_order());
+    backlog_.charge(oldest->last_work() / ranks_per_step);
+    if (!oldest->is_done()) return true;
+    oldest.reset();
+    line.pop_front();
     if (!line.empty()) return true;
     cancellations_.erase(tag);
     return false;

@@ -2,7 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include <list>
+#include <deque>
 
 #include "landfall/message.hpp"
 #include "protocol/messaging/backpressure.hpp"
@@ -71,7 +71,8 @@ class Inbox {
   Matcher matcher_;
   Backpressure backpressure_;
   Deliveries deliveries_;
-  absl::node_hash_map<Key, std::list<Cancellation>> cancellations_;  ///< By tag, oldest first.
+  absl::node_hash_map<Key, std::deque<Cancellation::Request>>
+      cancellations_;  ///< By tag, oldest first.
   CauseRef cancellation_ = make_cause(ErrorCode::cancelled);
 };
 
