@@ -8,6 +8,9 @@
 peer in common wins, or when its peer's session ends. The engine gives `Refusals` the order of each
 such event, so a post that is refused after it keeps its gap.
 
+Receives from different single ranks no longer share a gap, so each may be repeated
+(`AtTheLimit.RefusedReceivesFromDifferentRanksMayEachBeMadeAgain`).
+
 **Test.** `AtTheLimit.RefusedPostsEndWithAnEarlierOneThatIsCancelled`,
 `AtTheLimit.ARefusedReceiveOutlivesTheCancelOfOneFromAnotherRank`, and
 tests/faults/endings/refusal_revokes_*.sh.

@@ -9,8 +9,9 @@ turn took 14.5 to 15.5 ms in four runs of four, and under 1 ms with `glibc.mallo
 **Fix.** A waiting cancel holds 24 bytes in a deque. The longest turn of the whole test was then 3.1
 to 4.4 ms, in four runs on 64 ranks.
 
-**Test.** That test. The figures are from a copy with 64 ranks and over 100,000 sets, since 512
-ranks need eight cores.
+**Test.** The figures are from a copy of that test with 64 ranks and over 100,000 sets. With 512
+ranks it passed once before the fix and once after, with turns of up to 5 ms. So this is the likely
+cause of the old failures, and not a proven one.
 
 **Wrong guesses.** Removing only the small block moved the long turn, of 5 to 15 ms, to the end of
 the cancels. That was probably the heap being given back.

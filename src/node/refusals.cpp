@@ -39,10 +39,37 @@ std::vector<Rank> peers_of(const Operation& post) {
   return {post.sources.ranks().begin(), post.sources.ranks().end()};
 }
 
+/// The program may yet stop once it hears, and then the posts before the gap can still succeed.
+void refuse_behind_a_gap(Operation& post) {
+  if (post.failure) return;
+  post.failure = protocol::make_cause(
+      ErrorCode::no_room, "an earlier post on its tag has met the limit of pending operations");
+}
+
 }  // namespace
 
-Refusals::Line Refusals::line_of(const Operation& post) {
-  return {post.channel, post.tag, post.kind, post.kind == Kind::send ? post.peer() : 0};
+Refusals::Line Refusals::line_of(const Operation& post) const {
+  const Line shared{post.channel, post.tag, post.kind, several};
+  if (!post.names_one_peer() || gaps_.contains(shared)) return shared;
+  return {post.channel, post.tag, post.kind, post.peer()};
+}
+
+bool Refusals::is_over(Gap& gap) const {
+  if (!*gap.is_heard) return false;
+  std::erase_if(gap.runs, [this](const auto& run) { return has_ended(run.first, run.second); });
+  return gap.runs.empty();
+}
+
+const Refusals::Gap* Refusals::gap_among_sources_of(const Operation& receive) {
+  const Gap* found = nullptr;
+  const auto end = gaps_.lower_bound({receive.channel, receive.tag, Kind::receive, several});
+  for (auto next = gaps_.lower_bound({receive.channel, receive.tag, Kind::receive, 0}); next != end;
+       ++next) {
+    Gap& gap = next->second;
+    if (!receive.sources.contains(std::get<3>(next->first)) || is_over(gap)) continue;
+    if (found == nullptr || *gap.is_heard) found = &gap;
+  }
+  return found;
 }
 
 void Refusals::note_refused(const Operation& post) {
@@ -111,13 +138,21 @@ void Refusals::keep_order(Operation& post, Rank job_size) {
   // Only now is every later post sure to fail.
   const std::lock_guard lock(mutex_);
   gaps_.erase(gaps_.lower_bound({post.channel, 0, Kind::send, 0}),
-              gaps_.upper_bound({post.channel, ~Tag{0}, Kind::receive, 0}));
+              gaps_.upper_bound({post.channel, ~Tag{0}, Kind::receive, several}));
   has_gaps_ = !gaps_.empty();
 }
 
 bool Refusals::mind_gaps(Operation& post) {
-  const Line line = line_of(post);
   const std::lock_guard lock(mutex_);
+  if (const auto shared = gaps_.find({post.channel, post.tag, post.kind, several});
+      shared != gaps_.end() && is_over(shared->second))
+    gaps_.erase(shared);
+  if (const Gap* const narrower = post.names_one_peer() ? nullptr : gap_among_sources_of(post)) {
+    refuse_behind_a_gap(post);
+    // The placeholder of one that is not valid would pass that gap.
+    if (*narrower->is_heard || post.failure->code != ErrorCode::no_room) return false;
+  }
+  const Line line = line_of(post);
   const auto found = gaps_.find(line);
   const auto add_to = [&post](Gap& gap) {
     Run& run = gap.runs[peers_of(post)];
@@ -126,19 +161,13 @@ bool Refusals::mind_gaps(Operation& post) {
     return gap.runs.size() <= most_runs;
   };
   if (found != gaps_.end() && !*found->second.is_heard) {
-    // The program may yet stop once it hears, and then the posts before the gap can still succeed.
-    if (!post.failure) {
-      post.failure = protocol::make_cause(
-          ErrorCode::no_room, "an earlier post on its tag has met the limit of pending operations");
-    }
+    refuse_behind_a_gap(post);
     found->second.repeat.reset();
     return add_to(found->second);
   }
-  if (found != gaps_.end()) {
-    Gap& gap = found->second;
-    std::erase_if(gap.runs, [this](const auto& run) { return has_ended(run.first, run.second); });
-    if (!gap.runs.empty() && (!gap.repeat || gap.repeat != likeness_of(post))) return false;
-  }
+  if (found != gaps_.end() && !is_over(found->second) &&
+      (!found->second.repeat || found->second.repeat != likeness_of(post)))
+    return false;
   if (post.failure && post.failure->code == ErrorCode::no_room) {
     if (gaps_.size() >= most_places) return false;
     Gap gap{

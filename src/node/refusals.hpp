@@ -37,9 +37,9 @@ class Refusals final : public protocol::GapObserver {
 
  private:
   using Kind = protocol::Operation::Kind;
-  /// Posts that must keep their order. All receives have the rank 0, since their sources may
-  /// overlap.
+  /// Posts that must keep their order. Receives with several sources have the rank `several`.
   using Line = std::tuple<ChannelId, Tag, Kind, Rank>;
+  static constexpr Rank several = ~Rank{0};
   /// A hash of a post's peers, its header and every piece of its buffer.
   using Likeness = std::size_t;
   static constexpr std::uint64_t not_yet = UINT64_MAX;
@@ -63,7 +63,14 @@ class Refusals final : public protocol::GapObserver {
     std::map<Peers, Run> runs;
   };
 
-  static Line line_of(const protocol::Operation& post);
+  using Gaps = std::map<Line, Gap>;
+
+  /// While a tag has a gap of receives from several sources, all its receives are on that line.
+  [[nodiscard]] Line line_of(const protocol::Operation& post) const;
+  /// Forgets the runs that have ended. True if it is heard and has none left.
+  bool is_over(Gap& gap) const;
+  /// For a receive from several sources: an open gap of one of them, a heard one if there is any.
+  const Gap* gap_among_sources_of(const protocol::Operation& receive);
   [[nodiscard]] bool has_ended(const Peers& peers, const Run& run) const;
   void keep_order(protocol::Operation& post, Rank job_size);
   /// False if the channel must be revoked.
@@ -73,7 +80,7 @@ class Refusals final : public protocol::GapObserver {
   net::ControlLoop& loop_;
   std::atomic<bool> has_gaps_ = false;
   std::mutex mutex_;
-  std::map<Line, Gap> gaps_;
+  Gaps gaps_;
   std::map<Rank, Absence> absences_;
   std::shared_ptr<void> placeholders_ = std::make_shared<char>();  ///< Each holds a reference.
 };

@@ -145,6 +145,25 @@ TEST_F(AtTheLimit, ARefusedReceiveOutlivesTheCancelOfOneFromAnotherRank) {
   EXPECT_THAT(receive(receiver_, 0, tag, size).wait(), FailedWith(ErrorCode::revoked));
 }
 
+TEST_F(AtTheLimit, RefusedReceivesFromDifferentRanksMayEachBeMadeAgain) {
+  std::array buffers{Bytes(size), Bytes(size)};
+  const Completions done;
+  const auto refuse_both = [&] {
+    const FullProcess full;
+    for (const Rank source : {0, 1}) receiver_.receive(source, tag, buffers[source], done);
+    for (int post = 0; post < 2; ++post) EXPECT_THAT(done.next(), FailedWith(ErrorCode::no_room));
+  };
+  refuse_both();
+  for (const Rank source : {1, 0}) {
+    receiver_.receive(source, tag, buffers[source], done);
+    EXPECT_THAT(send(nodes_[source], 1, tag, pattern(size, source)).wait(), Succeeded());
+    EXPECT_THAT(done.next(), Succeeded());
+    EXPECT_EQ(buffers[source], pattern(size, source));
+  }
+  refuse_both();
+  EXPECT_THAT(receive(receiver_, Sources::any(), tag, size).wait(), FailedWith(ErrorCode::revoked));
+}
+
 TEST_F(AtTheLimit, OnRoomWaitsForAnOperationToEnd) {
   const Inbox<bool> room;
   {
