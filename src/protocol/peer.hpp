@@ -85,7 +85,8 @@ struct Peer : Flows {
   bool unadmitted = false;  ///< Its application has yet to readmit this node.
   bool has_left = false;    ///< It is known to have begun closing.
   bool is_watched = false;
-  bool is_out_of_view = false;  ///< A view has left it out, so `Sources::any()` does too.
+  bool is_out_of_view = false;   ///< A view has left it out, so `Sources::any()` does too.
+  bool had_fresh_start = false;  ///< Its stall has been excused, with no acknowledgement since.
   bool has_synced = false;  ///< On some connection. An answer that it never got is no admission.
   bool awaits_farewell = false;  ///< From this closing node, even with nothing else to say.
   std::uint32_t revocations_told = 0;

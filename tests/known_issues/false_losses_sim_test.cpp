@@ -57,7 +57,7 @@ TEST(FalseLoss, NotFromResetsOfARankWithATurnEveryHalfSecond) {
 }
 
 TEST(FalseLoss, NoTileToSelfFailsFromResetsOfARankWithATurnEveryHalfSecond) {
-  sweep(2s, 4s, 500ms, [](Duration between) {
+  sweep(1500ms, 4s, 100ms, [](Duration between) {
     const KnownIssue issue("explained_outcome");
     Script script({});
     script.starve(1, 580ms, 30s);

@@ -54,30 +54,37 @@ TEST(LateError, NotForAReadmitWhoseReplacementJoinsLateBehindABadLink) {
 
 /// No dial fails. Rank 2 is heard for a moment when the cut heals, but can answer no question.
 TEST(LateError, NotWhenASwallowedDialCannotBeAskedAbout) {
-  const KnownIssue issue(late);
-  Script script(
-      {.size = 3, .config = no_relays, .physics = {.latency = 5ms}, .proxied = ranks(0, 3)});
-  script.cut(1, 0, 6580ms);
-  for (const Rank from : {1, 2}) script.swallow(from, 3 - from, 20s, 0);
-  const Record& send = script.send(1, 2);
-  script.run_for(6100ms);
-  script.swallow(2, 0, 20s, 0);
-  script.run_for(3900ms);
-  EXPECT_TRUE(send.done) << "it is pending after 10 s";
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    const KnownIssue issue(late);
+    Script script({.size = 3,
+                   .config = no_relays,
+                   .physics = {.latency = 5ms},
+                   .proxied = ranks(0, 3),
+                   .seed = seed});
+    script.cut(1, 0, 6580ms);
+    for (const Rank from : {1, 2}) script.swallow(from, 3 - from, 20s, 0);
+    const Record& send = script.send(1, 2);
+    script.run_for(6100ms);
+    script.swallow(2, 0, 20s, 0);
+    script.run_for(3900ms);
+    EXPECT_TRUE(send.done) << "it is pending after 10 s";
+  }
 }
 
 /// Two ranks are replaced while they are stopped, and the only other one dies. Nobody calls them.
 TEST(LateError, NotInAnOldProcessThatNoRankCalls) {
-  const KnownIssue issue("no_hang: [01].0: |pending after 10 s");
-  Script script({.size = 3});
-  const Record& awaited = script.await(1, 0);
-  script.run_for(1s);
-  for (const Rank rank : {0, 1}) script.pause(rank, 4s);
-  for (const Rank rank : {0, 1}) script.restart(rank);
-  script.run_for(2s);
-  script.kill(2);
-  script.run_for(12s);
-  EXPECT_TRUE(awaited.done) << "it is pending after 10 s";
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    const KnownIssue issue("no_hang: [01].0: |pending after 10 s");
+    Script script({.size = 3, .seed = seed});
+    const Record& awaited = script.await(1, 0);
+    script.run_for(1s);
+    for (const Rank rank : {0, 1}) script.pause(rank, 4s);
+    for (const Rank rank : {0, 1}) script.restart(rank);
+    script.run_for(2s);
+    script.kill(2);
+    script.run_for(12s);
+    EXPECT_TRUE(awaited.done) << "it is pending after 10 s";
+  }
 }
 
 /// Each attempt takes 4 s, since a slow answer may be that of a busy peer.

@@ -115,20 +115,31 @@ void Links::check_progress(Peer& peer) {
                              ? std::optional(Fault{link.waiting_since, link.attached_at})
                              : std::nullopt);
   // The answer may be behind what the peer is still sending, so the peer is asked by relay.
-  if (waited >= config.retry_after() && link.heard_at > link.waiting_since) ask_for_arrivals(peer);
+  if (waited >= 2 * config.pace() && link.heard_at > link.waiting_since) ask_for_arrivals(peer);
   const Duration unanswered =
       std::max(std::min(waited, now - link.heard_at), waited - (now - link.unmoved_until));
   const Duration patience = std::max(connector_.stretch(peer.stall.patience(config)),
                                      std::min(2 * link.first_round_trip, config.redial_after()));
   const bool is_stalled = unanswered >= patience;
-  if (link.synced && !is_stalled && link.heard_at > link.waiting_since)
-    peer.stall.note_flow(link.heard_at, config);
+  if (link.synced && !is_stalled && link.heard_at > link.waiting_since) note_flow(peer, waited);
   if (std::exchange(link.is_stalled, is_stalled) && !is_stalled)
     connector_.withdraw_redial(peer.rank());
   if (!is_stalled || peer.is_suspected()) return;
   link.arriving_since = never;
   if (is_wanted(peer)) return connector_.redial_control(peer.rank());
   if (waited > config.retire_after()) hang_up(peer);
+}
+
+/// The peer's bytes show nothing of the other direction. But between slow hosts its word by relay
+/// takes seconds too, so they earn one fresh start.
+void Links::note_flow(Peer& peer, Duration waited) {
+  const Config& config = context_.config;
+  if (waited >= 15 * config.pace() && peer.stall.has_faults() &&
+      !std::exchange(peer.had_fresh_start, true)) {
+    peer.stall.clear();
+  }
+  peer.stall.note_step(peer.link->heard_at, peer.link->first_round_trip, config);
+  peer.stall.note_flow(peer.link->heard_at, config);
 }
 
 bool Links::is_between_attempts(const Peer& peer) const {
@@ -254,7 +265,7 @@ void Links::note_answer(Peer& peer) {
 
 void Links::note_progress(Peer& peer) {
   note_answer(peer);
-  peer.out.pulls_large = false;
+  peer.out.pulls_large = peer.had_fresh_start = false;
   peer.stall.note_progress(context_.now());
   connector_.note_success(peer.rank());
 }
