@@ -2,6 +2,7 @@
 
 #include "bootstrap/directory/directory.hpp"
 #include "bootstrap/directory/private_folder.hpp"
+#include "bootstrap/environment.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
@@ -101,10 +102,12 @@ class JobFolder final : public Directory {
     folder_.claim();
     stage_.claim();
     // A restart finds nothing here if no rank got this far, or if a cleaner has been. In the second
-    // case the job's keeper is about to put the files back.
+    // case the job's keeper is about to put the files back. A program may set the option in its
+    // first life too, so only the word of whatever started this process is worth the wait.
+    const bool is_restart = launchers_variable("LANDFALL_RESTARTED") == "1";
     const Clock::time_point end =
         Clock::now() + std::min<Clock::duration>(options.join_timeout, 3s);
-    while (options.restarted && !folder_.has("size") && Clock::now() < end)
+    while (is_restart && !folder_.has("size") && Clock::now() < end)
       std::this_thread::sleep_for(50ms);
     // `size` is made last. So a file that is missing after that is lost, and reading it says so.
     if (folder_.has("size") || stage_.has("started")) return;
