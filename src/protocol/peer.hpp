@@ -43,6 +43,7 @@ struct Link : Connection {
   bool is_trickling = false;   ///< A frame is under way, and takes seconds to cross.
   bool is_stalled = false;     ///< It is worth trying a second connection.
   bool has_confirmed = false;  ///< Some message, which may be ahead of its acknowledgement.
+  bool has_announced = false;  ///< Some message, since a trouble in which one was lost.
   bool write_failed = false;
   bool retiring = false;
   bool bye_sent = false;

@@ -90,6 +90,21 @@ TEST(BulkWaiting, ForASenderThatPausesLongAfterAFaultIsNoEvidence) {
   EXPECT_TRUE(rig.verdicts.empty());
 }
 
+/// Chunks went on arriving while the sender's records were held up.
+TEST(BulkWaiting, ForRecordsIsNoPartOfAHiccupAfterTheLastChunk) {
+  BulkRig rig(2);
+  rig.run_for(5s);
+  EXPECT_TRUE(delivers(rig, rig.start(sender, receiver, tile_bytes)));
+  rig.host(receiver).bulk.note_held_up(sender, 4900ms, true);
+  auto& message = rig.start(sender, receiver, tile_bytes);
+  rig.reset_connections();
+  rig.dials = BulkRig::Dials::fail;
+  rig.run_for(4s);
+  rig.dials = BulkRig::Dials::succeed;
+  EXPECT_TRUE(rig.verdicts.empty());
+  EXPECT_TRUE(delivers(rig, message));
+}
+
 TEST(BulkWaiting, ForAMessageThatIsNotExposedJoinsNoTwoHiccups) {
   BulkRig rig(2);
   auto& message = rig.start(sender, receiver, tile_bytes, true);

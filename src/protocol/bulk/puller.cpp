@@ -226,7 +226,7 @@ void Puller::take_chunk(PullStream& stream, Time now) {
 
   if (has_delivered(chunk)) {
     source.stall.note_progress();
-    judge_.note_chunk(source.rank);
+    source.served_at = judge_.last_tick();
     source.repair.note_arrival();
     source.missing_bytes -= chunk.size;
     pull.missing_bytes -= chunk.size;

@@ -131,6 +131,7 @@ class Puller {
     std::uint64_t wanting_since = 0;      ///< Breaks ties. 0 while it has nothing to grant.
     StallTimer stall;
     Time owed_since = never;  ///< It has been wanted since, and no chunk has come.
+    Time served_at = Time::min();
     RepairLimit repair;
     /// Until a checksum fails. The cause may be receives that overlap, and would then recur.
     bool trusts_buffers = true;

@@ -322,7 +322,7 @@ Time Puller::failed_at(const PullStream& stream) const {
 void Puller::note_fault(Source& source, const Fault& fault, std::string_view why) {
   source.last_fault = why;
   if (source.stall.faults() == 0 || source.explanation != overtaken) source.explanation = why;
-  judge_.note_fault(source.rank, source.stall, fault, source.explanation);
+  judge_.note_fault(source.rank, source.stall, fault, source.served_at, source.explanation);
 }
 
 void Puller::fail(PullStream& stream, std::string_view why) {
@@ -449,7 +449,7 @@ void Puller::examine(Source& source) {
   const Transfer* const held_up = source.any_transfer();
   source.owed_since = held_up != nullptr ? std::min(source.owed_since, judge_.now()) : never;
   if (held_up != nullptr)
-    judge_.review(*held_up, source.stall, source.owed_since, source.explanation);
+    judge_.review(*held_up, source.stall, source.owed_since, source.served_at, source.explanation);
   const auto is_silent = [](const PullStream* stream) {
     return !stream->chunks.empty() && stream->quiet_ticks >= ticks_of_silence;
   };

@@ -40,11 +40,11 @@ const StallJudge::Span* StallJudge::hold_up_before(Rank peer, Time time) const {
   return is_near ? &found->second : nullptr;
 }
 
-void StallJudge::note_fault(Rank peer, StallTimer& timer, const Fault& fault,
+void StallJudge::note_fault(Rank peer, StallTimer& timer, const Fault& fault, Time served_at,
                             std::string_view why) {
   timer.note_fault(fault, now());
   if (const Span* const hold_up = hold_up_before(peer, timer.started_at()))
-    timer.note_fault({hold_up->troubled_since, {}, 0}, now());
+    timer.note_fault({std::max(hold_up->troubled_since, served_at), {}, 0}, now());
   if (timer.faults() < StallTimer::fewest_faults || peer == config_.rank) return;
   const auto ms_since = [this](Time time) {
     return static_cast<std::uint32_t>(std::max(now() - time, Duration::zero()) / 1ms);
@@ -56,9 +56,9 @@ void StallJudge::note_fault(Rank peer, StallTimer& timer, const Fault& fault,
 }
 
 void StallJudge::review(const Transfer& transfer, StallTimer& timer, Time owed_since,
-                        std::string_view last_fault) {
+                        Time served_at, std::string_view last_fault) {
   if (const Span* const hold_up = hold_up_before(transfer.peer, owed_since))
-    owed_since = std::min(owed_since, hold_up->since);
+    owed_since = std::min(owed_since, std::max(hold_up->since, served_at));
   const auto suspect = suspects_.find(transfer.peer);
   const bool is_due = timer.review(now(), suspect == suspects_.end() ? never : suspect->second,
                                    config_, owed_since);

@@ -20,15 +20,16 @@ class StallJudge {
 
   /// A clock that leaves out most of this process's own pauses.
   [[nodiscard]] Time now() const;
+  [[nodiscard]] Time last_tick() const { return last_tick_; }
   void handle_tick();
   /// The peer's announcements have been held up until now. If its tiles fail as soon as they are
   /// pulled, they have been owed since then, and a trouble is still the same one.
   void note_held_up(Rank peer, Duration age, bool was_trouble);
-  void note_chunk(Rank peer) { held_up_.erase(peer); }
-  /// The sender hears of it too, once attempts keep failing.
-  void note_fault(Rank peer, StallTimer& timer, const Fault& fault, std::string_view why);
+  /// The sender hears of it too, once attempts keep failing. Its last chunk came at `served_at`.
+  void note_fault(Rank peer, StallTimer& timer, const Fault& fault, Time served_at,
+                  std::string_view why);
   /// For each tick in which `transfer` waits.
-  void review(const Transfer& transfer, StallTimer& timer, Time owed_since,
+  void review(const Transfer& transfer, StallTimer& timer, Time owed_since, Time served_at,
               std::string_view last_fault);
   void set_suspected(Rank peer, bool is_suspected);
   [[nodiscard]] bool is_suspected(Rank peer) const { return suspects_.contains(peer); }

@@ -226,6 +226,7 @@ void Links::note_arrivals(Peer& peer, std::uint64_t frames, std::uint64_t partia
       link.arriving_since = std::min(link.arriving_since, context_.now());
       report_hold_up(peer, link.waiting_since, false);
     }
+    if (peer.stall.awaits_arrival() && has_message_before(peer, frames)) link.has_announced = true;
     is_progress_up_to(peer, frames) ? note_progress(peer) : note_answer(peer);
   }
   if (partial_bytes <= link.partial_bytes) return;
@@ -244,6 +245,7 @@ bool Links::is_progress_up_to(const Peer& peer, std::uint64_t acknowledged) cons
       peer.link->arriving_since <= context_.now() - context_.config.redial_after())
     return true;
   if (peer.stall.awaits_arrival() && peer.out.pending > 0) {
+    if (peer.link->has_announced && acknowledged == peer.stream.sent) return true;
     return has_message_before(peer, acknowledged,
                               acknowledged - peer.stream.acknowledged < frames_in_a_large_packet);
   }

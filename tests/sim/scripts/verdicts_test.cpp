@@ -126,6 +126,18 @@ TEST(LateError, NotWhenAShortPauseHoldsUpTheAnnouncementOfATileThatCannotCross) 
   });
 }
 
+TEST(LateClose, NotWithStoppedPeers) {
+  Script script({.size = 5});
+  script.run_until_done(script.transfer(0, 1).send);
+  for (const Rank peer : ranks(1, 4)) {
+    script.pause(peer, outage);
+    script.send(0, peer);
+  }
+  script.close(0);
+  script.run_for(6900ms);  // The promise, and the tick that notices it.
+  EXPECT_TRUE(script.process(0).life().closed);
+}
+
 /// With so few sockets, the two ends turn most of each other's trials away.
 TEST(Detour, ThatOneEndHasFoundCarriesTheOtherEndsTilesAtOnce) {
   for (const std::size_t spared : spared_by_noise) {
