@@ -33,8 +33,8 @@ void call_to_abort(bootstrap::RpcLoop& rpc, const wire::Member& caller,
     wire::Letter call = make_fence(caller, member.rank, static_cast<Rank>(roster.size()), {});
     call.greeting.is_retry = static_cast<std::uint8_t>(wire::FenceRequest::abort);
     call.greeting.session = status;
-    rpc.call({member.endpoint}, std::move(call), bootstrap::call_timeout,
-             [](const bootstrap::Outcome&) {});
+    rpc.call_member(member, std::move(call), bootstrap::call_timeout,
+                    [](const bootstrap::Outcome&) {});
   }
 }
 

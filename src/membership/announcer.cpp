@@ -62,9 +62,8 @@ void Announcer::call_some(const Job& job, Progress& progress) {
       if (counts && outcome.is(wire::Verdict::accepted) && progress.endings == endings)
         progress.is_done = true;
     };
-    rpc_.call({process.endpoint},
-              make_fence(vacancies.front(), process.rank, job.size(), vacancies),
-              bootstrap::call_timeout, take);
+    rpc_.call_member(process, make_fence(vacancies.front(), process.rank, job.size(), vacancies),
+                     bootstrap::call_timeout, take);
   }
   ++progress.rounds;
   progress.next_round =

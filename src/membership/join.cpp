@@ -169,10 +169,10 @@ class LogRegistry final : public bootstrap::Registry {
       if (!places.empty())
         return places[rank].is_vacancy() ? std::nullopt : std::optional(places[rank]);
       if (looks_left == 0) return std::nullopt;
-      --looks_left;
       const auto listed = joiner.directory.await_listing(rank, Clock::now() + 10ms).endpoints;
+      looks_left -= listed.empty() ? 1 : 0;
       if (listed.empty()) return std::nullopt;
-      return wire::Member{.rank = rank, .endpoint = listed.front()};
+      return Relays::listed_at(rank, listed);
     });
   }
 

@@ -112,9 +112,9 @@ void Keeper::send_notice() {
 void Keeper::call(const wire::Member& process, bootstrap::CallHandler handler) {
   const Job* const job = desk_.log().find(process.run);
   if (job == nullptr) return;
-  service_->rpc.call({process.endpoint},
-                     make_fence(job->founders().front(), process.rank, job->size(), {}),
-                     bootstrap::call_timeout, std::move(handler));
+  service_->rpc.call_member(process,
+                            make_fence(job->founders().front(), process.rank, job->size(), {}),
+                            bootstrap::call_timeout, std::move(handler));
 }
 
 /// A proxy on the way may have ended the lifeline, so the rank's port must refuse a call too.

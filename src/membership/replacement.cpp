@@ -222,10 +222,8 @@ class Takeover {
 
   void call_by_any_route(const wire::Member& member, wire::Letter letter,
                          bootstrap::CallHandler handler) {
-    bootstrap::Endpoints endpoints = wire::other_endpoints(member, joiner_.self);
-    endpoints.insert(endpoints.begin(), member.endpoint);
-    joiner_.rpc.call(endpoints, std::move(letter), bootstrap::call_timeout, std::move(handler),
-                     roll_.relays_to(member));
+    joiner_.rpc.call_member(member, std::move(letter), bootstrap::call_timeout, std::move(handler),
+                            roll_.relays_to(member));
   }
 
   void follow_log() {

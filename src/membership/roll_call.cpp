@@ -87,11 +87,16 @@ std::vector<wire::Member> RollCall::relays_to(const wire::Member& called) {
   for (Rank step = 0; step < job_.size() && relays.size() < most; ++step) {
     last_relay_ = (last_relay_ + 1) % job_.size();
     const wire::Member& relay = job_.roster()[last_relay_];
-    if (job_.is_held(last_relay_) && relay.rank != self_.rank &&
-        relay.endpoint.address != called.endpoint.address) {
+    const auto shares_host = [&](const wire::Member& other) {
+      return relay.endpoint.address == other.endpoint.address;
+    };
+    if (job_.is_held(last_relay_) && relay.rank != self_.rank && !shares_host(called) &&
+        std::ranges::none_of(relays, shares_host)) {
       relays.push_back(relay);
     }
   }
+  // After a whole lap, the next call would get the same rank of each host, which may have ended.
+  if (relays.size() < most) last_relay_ = (last_relay_ + 1) % job_.size();
   // A call may ask only one of them, and a small job has the same few each time.
   if (!relays.empty())
     std::swap(relays.back(), relays[holders_[called.rank].calls++ % relays.size()]);

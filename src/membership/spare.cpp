@@ -51,20 +51,20 @@ class EndWatch {
  private:
   /// A founder's fence says nothing, and gets an answer all the same.
   void call(const wire::Member& member) {
-    rpc_.call({member.endpoint}, make_fence(job_.founders().front(), member.rank, job_.size(), {}),
-              bootstrap::call_timeout, [this, member](const bootstrap::Outcome& outcome) {
-                // The host of a process that is stopped still takes its calls.
-                if (outcome.message.greeting.sender.life != member.life &&
-                    outcome.result != bootstrap::Result::silent) {
-                  is_one_gone_ |=
-                      !outcome.refusals.empty() || outcome.result != bootstrap::Result::unreachable;
-                  return;
-                }
-                is_one_gone_ = false;
-                witness_ = member;
-                heard_at_ = Clock::now();
-                silent_rounds_ = 0;
-              });
+    rpc_.call_member(member, make_fence(job_.founders().front(), member.rank, job_.size(), {}),
+                     bootstrap::call_timeout, [this, member](const bootstrap::Outcome& outcome) {
+                       // The host of a process that is stopped still takes its calls.
+                       if (outcome.message.greeting.sender.life != member.life &&
+                           outcome.result != bootstrap::Result::silent) {
+                         is_one_gone_ |= !outcome.refusals.empty() ||
+                                         outcome.result != bootstrap::Result::unreachable;
+                         return;
+                       }
+                       is_one_gone_ = false;
+                       witness_ = member;
+                       heard_at_ = Clock::now();
+                       silent_rounds_ = 0;
+                     });
   }
 
   const Job& job_;
@@ -159,11 +159,12 @@ Rank await_vacancy(const Options& options) {
   History log;
   std::optional<KeeperLine> keeper;
   std::optional<EndWatch> end_watch;
+  ListedRelays relays(options);
   for (;;) {
     try {
       // A job folder has no secret until the first rank has come.
       if (!keeper) keeper.emplace(options, secret_of(options));
-      const wire::Letter answer = keeper->ask(Request::wait, log.length());
+      const wire::Letter answer = keeper->ask(Request::wait, log.length(), {}, relays());
       for (const Entry& entry : decode(answer.report, "the keeper's answer")) log.apply(entry);
       keeper->keep_hotline();
       if (!answer.report.empty()) continue;  // There may be more.

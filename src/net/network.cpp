@@ -86,6 +86,8 @@ class Network::TcpSocket final : public protocol::Socket {
     return std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt));
   }
 
+  [[nodiscard]] std::size_t segment_bytes() const override { return statistics().tcpi_advmss; }
+
   [[nodiscard]] protocol::Duration queueing_delay() const override {
     const tcp_info info = statistics();
     return std::chrono::microseconds(info.tcpi_rtt - std::min(info.tcpi_min_rtt, info.tcpi_rtt));

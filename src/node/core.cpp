@@ -102,8 +102,6 @@ protocol::Config config_for(const Options& options, std::span<const wire::Member
                     "notice failures in time",
                     config.max_sockets, fewest));
   }
-  // Whoever asks for the very fewest has none to spare for other ranks' traffic.
-  if (options.max_sockets == bootstrap::least_max_sockets) config.max_relayed_sockets = 0;
   return protocol::divide_sockets(std::move(config), roster);
 }
 

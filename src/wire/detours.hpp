@@ -12,8 +12,14 @@ class Detours {
   using Address = decltype(Endpoint::address);
 
   void add(const Address& from, const Address& to) { addresses_[from] = to; }
+  /// For a process that listens on all addresses. Its calls to itself then need no card.
+  void add_own(const Endpoint& own, const Address& loopback) {
+    own_ = own;
+    loopback_ = loopback;
+  }
 
   [[nodiscard]] Endpoint to(Endpoint endpoint) const {
+    if (endpoint == own_) return {loopback_, endpoint.port};
     if (const auto found = addresses_.find(endpoint.address); found != addresses_.end())
       endpoint.address = found->second;
     return endpoint;
@@ -21,6 +27,8 @@ class Detours {
 
  private:
   std::map<Address, Address> addresses_;
+  Endpoint own_{};
+  Address loopback_{};
 };
 
 }  // namespace landfall::wire

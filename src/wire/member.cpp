@@ -35,18 +35,28 @@ bool Card::is_in_subnet_of(const Card& other) const {
 std::vector<Endpoint> other_endpoints(const Member& member, const std::optional<Member>& caller) {
   std::vector<Endpoint> endpoints;
   bool has_advertised_a_card = false;
+  // Elsewhere, a card with the caller's own address would lead back to the caller's host.
+  const bool shares_host =
+      caller && caller->rank != member.rank && caller->endpoint.address == member.endpoint.address;
   for (const Card& card : member.cards) {
+    if (card == Card{}) continue;
     Endpoint endpoint{.port = member.endpoint.port};
     std::ranges::copy(card.address, std::ranges::copy(ipv4_prefix, endpoint.address.begin()).out);
     if (endpoint == member.endpoint) {
       has_advertised_a_card = true;
     } else if (!caller || std::ranges::any_of(caller->cards, [&](const Card& own) {
-                 return card.is_in_subnet_of(own) && card.address != own.address;
+                 return card.is_in_subnet_of(own) && (shares_host || card.address != own.address);
                })) {
       endpoints.push_back(endpoint);
     }
   }
   return has_advertised_a_card ? endpoints : std::vector<Endpoint>{};
+}
+
+std::vector<Endpoint> endpoints_of(const Member& member, const std::optional<Member>& caller) {
+  std::vector<Endpoint> endpoints = other_endpoints(member, caller);
+  endpoints.insert(endpoints.begin(), member.endpoint);
+  return endpoints;
 }
 
 }  // namespace landfall::wire

@@ -64,6 +64,8 @@ struct Member {
 /// Where `caller` can dial `member` besides its endpoint: in the other subnets that they share.
 /// With no caller, in all of its subnets.
 std::vector<Endpoint> other_endpoints(const Member& member, const std::optional<Member>& caller);
+/// The member's endpoint, and then those.
+std::vector<Endpoint> endpoints_of(const Member& member, const std::optional<Member>& caller);
 
 /// What is left when this process is retired.
 inline Member vacancy_after(Member member) {

@@ -3,6 +3,7 @@
 #include "bootstrap/directory/directory.hpp"
 #include "bootstrap/rpc/listener.hpp"
 #include "tests/bootstrap/two_hosts.hpp"
+#include "tests/support/no_relays.hpp"
 #include "tests/support/scenario.hpp"
 #include "tests/support/transfer.hpp"
 
@@ -264,13 +265,13 @@ TEST(Firewalls, ARootBehindATranslatedNameAdvertisesTheAddressThatWasDialled) {
   EXPECT_THAT(addresses_in(expect_one_job(joinings).front()), ElementsAre("10.66.0.1", "10.9.0.2"));
 }
 
-std::vector<Node> join_one_on_each(const ThreeHosts& hosts, ThreadPool& pool,
-                                   std::uint32_t max_sockets = 0) {
+std::vector<Node> join_one_on_each(
+    const ThreeHosts& hosts, ThreadPool& pool, void (*configure)(Options&) = [](Options&) {}) {
   std::vector<std::future<Node>> joinings;
   for (const Host* host : {&hosts.a, &hosts.b, &hosts.c}) {
     Options options = hosts.files.by_folder(joinings.size(), 3);
     options.interface.clear();
-    options.max_sockets = max_sockets;
+    host->start([&] { configure(options); }).get();
     joinings.push_back(host->start([&pool, options] { return Node::join(options, pool); }));
   }
   std::vector<Node> nodes;
@@ -295,7 +296,7 @@ TEST(Firewalls, HostsThatReachOnlyTheRootAreToldSoWhenTheyLoseEachOther) {
   if (!isolate()) return;
   const ThreeHosts hosts;
   ThreadPool pool(1, WorkerClass::normal);
-  const std::vector<Node> nodes = join_one_on_each(hosts, pool, 32);  // Too few to relay.
+  const std::vector<Node> nodes = join_one_on_each(hosts, pool, without_relays);
   const Transfer received = receive(nodes[2], 1, 0, 100);
   const Transfer sent = send(nodes[1], 2, 0, pattern(100));
   const auto blames_the_path = Says("have yet to connect, directly or through another rank");

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "tests/support/no_relays.hpp"
 #include "tests/support/scenario.hpp"
 
 namespace landfall::test {
@@ -34,9 +35,6 @@ void catch_up(const Node& node, Rank peer);
 
 /// Whether the node has declared no peer lost.
 testing::AssertionResult has_lost_nobody(const Node& node);
-
-/// Leaves a rank too few sockets to relay, so that a dead link has no detour.
-inline void without_relays(Options& options) { options.max_sockets = 32; }
 
 /// Options for one of several jobs that the same processes run.
 Options in_subfolder(Options options, std::size_t number);

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "tests/collectives/posts.hpp"
+#include "tests/support/no_relays.hpp"
 #include "tests/support/scenario.hpp"
 
 namespace landfall::test {
@@ -104,9 +105,7 @@ TEST(CollectiveFaults, OneBadLinkWithADetourFailsNothing) {
 }
 
 TEST(CollectiveFaults, OneBadLinkWithNoDetourFailsMembersThatLostNobody) {
-  Scenario job({.ranks = 4, .own_networks = true, .configure = [](Options& options) {
-                  options.max_sockets = 32;  // Too few to relay.
-                }});
+  Scenario job({.ranks = 4, .own_networks = true, .configure = without_relays});
   job.start([&](Node& node) {
     job.mark("joined");
     job.await("fault");

@@ -195,14 +195,20 @@ def try_to_start(
         start_keeper(keeper, hosts, slots)
     for number in range(hosts * slots):
         Rank(number, number // slots)
-    until = now() + patience + 10
+    if problem := await_joins(patience + 10):
+        return problem
     for number, rank in ranks.items():
-        said = rank.result("join", 0, until)
-        if not said.startswith("ok"):
-            return said
+        said = rank.results["join", 0]
         if not said.startswith(f"ok {address(number // slots)}:"):
             broken(f"rank {number} did not join at its first card: {said}")
     return None
+
+
+def await_joins(patience: float) -> str | None:
+    """Returns why a rank did not join."""
+    until = now() + patience
+    results = (rank.result("join", 0, until) for rank in ranks.values())
+    return next((said for said in results if not said.startswith("ok")), None)
 
 
 def start(hosts: int, keeper: int | None = None) -> None:

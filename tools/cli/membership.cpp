@@ -16,6 +16,7 @@
 #include "membership/abort.hpp"
 #include "membership/keeper.hpp"
 #include "membership/keeper_line.hpp"
+#include "membership/roll_call.hpp"
 
 namespace landfall::cli {
 namespace {
@@ -74,7 +75,13 @@ class Scribe {
   }
 
   void abort(int code, const std::string& cause) {
-    membership::enter_abort(log_, {}, code, cause);
+    try {
+      membership::enter_abort(log_, {}, code, cause);
+    } catch (const membership::KeeperUnreachable&) {
+      // The abort also ends the ranks that put this command through to the keeper.
+      if (has_job_ended()) return;
+      throw;
+    }
     membership::call_to_abort(rpc_, log_);
     rpc_.finish_calls();
   }
@@ -105,6 +112,25 @@ class Scribe {
 
  private:
   static constexpr auto patience = 5s;
+
+  /// Whether the host of every rank says that its process is gone.
+  bool has_job_ended() {
+    for (const Clock::time_point end = Clock::now() + 1s; Clock::now() < end;
+         rpc_.wait_for(100ms)) {
+      bool are_gone = true;
+      for (const membership::Job& job : log_.newest_jobs()) {
+        for (const wire::Member& member : job.holders()) {
+          rpc_.call_member(
+              member, membership::make_fence(job.founders().front(), member.rank, job.size(), {}),
+              1s,
+              [&](const bootstrap::Outcome& outcome) { are_gone &= !outcome.refusals.empty(); });
+        }
+      }
+      rpc_.finish_calls();
+      if (are_gone) return true;
+    }
+    return false;
+  }
 
   void declare_dead(const membership::Job& stage, const std::vector<Rank>& ranks) try {
     membership::Roster dead;
@@ -138,7 +164,8 @@ class Scribe {
 
   Options job_;
   wire::Secret secret_ = membership::secret_of(job_);
-  membership::Log log_{membership::storage_of(job_, secret_)};
+  membership::ListedRelays relays_{job_};
+  membership::Log log_{membership::storage_of(job_, secret_, relays_)};
   bootstrap::RpcLoop rpc_{secret_};
   membership::Announcer announcer_{log_, rpc_, [](const membership::Job&) { return true; }};
 };

@@ -49,7 +49,8 @@ void Attendance::note_outcome(Rank rank, const Outcome& outcome) {
 
 /// A rank that is silent or refuses calls may be cut off for a while, late, or about to restart.
 bool Attendance::cannot_come(const Contact& contact, Rank rank, const Outcome& outcome) const {
-  if (outcome.result == Result::foreign) return true;
+  // One that has proved the secret to some rank seems foreign only through a damaging link.
+  if (outcome.result == Result::foreign) return outcome.is_other_rank || !has_come(rank);
   if (outcome.result != Result::refused || joiner_.directory.assignment(rank)) return false;
   // It was told to use the address that this process has, as on a bridge that every host has.
   const bool is_dead_end = joiner_.is_verified && !contact.was_reached &&

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "bootstrap/join/attendance.hpp"
+#include "bootstrap/join/go_betweens.hpp"
 #include "bootstrap/join/member_table.hpp"
 #include "bootstrap/rpc/put_through.hpp"
 #include "bootstrap/secret.hpp"
@@ -20,6 +21,9 @@ using wire::Verdict;
 constexpr std::size_t probes_each_round = 16;
 /// It outlasts a hiccup. A child that misses the roster can ask only while some rank still runs.
 constexpr auto roster_offer = 5500ms;
+
+/// In `is_retry` of a report: the callee is to pass it on to the sender's parent.
+constexpr std::uint8_t pass_it_on = 1;
 
 /// Never all zeros.
 wire::Run make_run() {
@@ -73,6 +77,11 @@ class Gathering {
   }
 
  private:
+  struct Report {
+    std::vector<Arrival> arrivals;
+    bool is_from_ward = false;
+  };
+
   /// The log has the roster before any rank does, so a replacement never has to search for it.
   Roster found() {
     Roster roster = members_.roster(make_run());
@@ -97,6 +106,7 @@ class Gathering {
     attendance_.note_caller(greeting.sender.rank);
     if (is_parent(greeting.sender.rank) && !parent_listens_) report_due_ = {};
     if (greeting.report_bytes > 0) message.greeting.verdict = Verdict::accepted;
+    message.greeting.session = count_arrived(tree_.subtree_of(greeting.sender.rank));
     message.enclose(attendance_.signs());
     return message;
   }
@@ -115,31 +125,40 @@ class Gathering {
     for (const Arrival& arrival : arrivals) {
       if (arrival.member.rank < size_) attendance_.note(arrival.member.rank, Attendance::came);
     }
-    note_reporter(sender->member.rank, arrivals);
+    const Rank rank = sender->member.rank;
+    const bool is_ward = message.greeting.is_retry == pass_it_on;
     const Address& from = request.remote.address;
     if (from == request.local.address || joiner_.interfaces.owns(from)) {
       // Its key differs from this process's if their host's addresses changed between their starts.
-      for (Arrival arrival : arrivals) {
+      Report report{arrivals, is_ward};
+      for (Arrival& arrival : report.arrivals) {
         if (arrival.host_key == sender->host_key) arrival.host_key = host_key_;
-        add(arrival);
       }
-      return;
+      return admit(rank, report);
     }
-    // The network that it shares with a sibling may not be one that its parent is in.
-    if (!joiner_.wards.contains(sender->member.rank))
-      members_.verify_address(rank_, dialled_address(message.greeting));
-    call_back(*sender, from, arrivals);
+    // The network that it shares with a ward may not be one that its parent is in.
+    if (!is_ward) members_.verify_address(rank_, dialled_address(message.greeting));
+    call_back(*sender, from, {arrivals, is_ward});
   }
 
-  void note_reporter(Rank reporter, const std::vector<Arrival>& arrivals) {
-    if (reporter != tree_.root() && is_parent(tree_.parent_of(reporter)))
-      joiner_.wards.insert(reporter);
-    for (const Arrival& arrival : arrivals) {
+  void admit(Rank reporter, const Report& report) {
+    for (const Arrival& arrival : report.arrivals) {
       const Rank rank = arrival.member.rank;
-      if (tree_.is_parent_of(rank_, rank) && !members_.has(rank))
+      if (rank != reporter && tree_.is_parent_of(rank_, rank) && !members_.has(rank)) {
         joiner_.unreached_children.insert(rank);
+        // The go-between may be below that child, and could then get the roster from nobody else.
+        if (reporter > rank) joiner_.wards.insert(reporter);
+      }
+      add(arrival);
     }
     joiner_.unreached_children.erase(reporter);
+    if (!report.is_from_ward || reporter == tree_.root()) return;
+    joiner_.wards.insert(reporter);
+    if (const Rank parent = tree_.parent_of(reporter); parent != rank_) call(parent, true);
+  }
+
+  [[nodiscard]] std::uint64_t count_arrived(const std::vector<Rank>& ranks) const {
+    return std::ranges::count_if(ranks, [this](Rank rank) { return members_.has(rank); });
   }
 
   void add(const Arrival& arrival) {
@@ -148,25 +167,25 @@ class Gathering {
 
   /// A rank on another host counts only once it has taken a call at the address that it will
   /// advertise. Otherwise the job would start, and lose it at the first message that needs one.
-  void call_back(Arrival sender, const Address& from, std::vector<Arrival> arrivals) {
+  void call_back(Arrival sender, const Address& from, Report report) {
     const Rank rank = sender.member.rank;
     if (sender.is_verified == 0) sender.member.endpoint.address = from;
-    const auto admit = [=, this] {
-      for (const Arrival& arrival : held_reports_[rank]) add(arrival);
-      held_reports_.erase(rank);
-      members_.verify_address(rank, from);
+    sender.is_verified = 1;
+    const auto admit_held = [=, this] {
+      add(sender);
+      admit(rank, held_reports_.extract(rank).mapped());
     };
     const bool is_being_called = held_reports_.contains(rank);
-    held_reports_[rank] = std::move(arrivals);
+    held_reports_[rank] = std::move(report);
     if (is_being_called) return;
-    if (reached_lives_.contains(sender.member.life)) return admit();
+    if (reached_lives_.contains(sender.member.life)) return admit_held();
     joiner_.rpc.call({sender.member.endpoint}, joiner_.make_message(Purpose::join, rank),
                      call_timeout, [=, this](const Outcome& outcome) {
                        attendance_.note_call_back(rank, outcome);
                        if (outcome.result != Result::answered)
                          return void(held_reports_.erase(rank));
                        reached_lives_.insert(outcome.message.greeting.sender.life);
-                       admit();
+                       admit_held();
                      });
   }
 
@@ -189,14 +208,30 @@ class Gathering {
   void report_to_parent() {
     has_news_ = false;
     reported_at_ = Clock::now();
+    reported_ = count_arrived(subtree_);
     call(tree_.parent_of(rank_), true);
   }
 
-  /// That one passes the report up with its own, and the roster down. Each round tries another.
-  void report_to_a_sibling() {
-    std::vector<Rank> siblings = tree_.children_of(tree_.parent_of(rank_));
-    std::erase(siblings, rank_);
-    if (!siblings.empty()) call(siblings[(rank_ + rounds_) % siblings.size()], true);
+  /// A go-between passes the report on to the parent, and the roster back.
+  void go_round_a_bad_link() {
+    const auto now = Clock::now();
+    const bool is_unanswered = !parent_listens_ && being_called_.contains(tree_.parent_of(rank_)) &&
+                               now - reported_at_ > round_ / 2;
+    const bool is_cut_off = may_have_dead_link_ || is_unanswered;
+    // The link loses large packets, or the parent's calls back. Ranks of this host would not call
+    // back, and so would let in a process that nobody else can reach.
+    const bool is_unheard = unheard_since_ < now - round_;
+    if (!is_cut_off && !is_unheard) return;
+    for (const Rank rank : go_betweens_.next(is_cut_off)) call(rank, true, pass_it_on);
+  }
+
+  [[nodiscard]] bool may_be_bad_link(Rank rank, const Outcome& outcome) const {
+    if (outcome.result == Result::answered || outcome.result == Result::unlisted) return false;
+    // A listed port refuses calls until its rank has started.
+    if (outcome.result == Result::refused)
+      return !joiner_.directory.assignment(rank) || attendance_.has_come(rank);
+    return !outcome.is_other_rank &&
+           outcome.problem.find(wire::in_another_stage) == std::string::npos;
   }
 
   void call_missing_children() {
@@ -233,10 +268,8 @@ class Gathering {
         rank = tree_.parent_of(rank);
         call(rank, true);
       }
-      const bool is_unanswered = being_called_.contains(tree_.parent_of(rank_)) &&
-                                 Clock::now() - reported_at_ > round_ / 2;
-      if (may_have_dead_link_ || is_unanswered) report_to_a_sibling();
     }
+    if (!is_root()) go_round_a_bad_link();
     call_missing_children();
     // Those who have come share the work, so that a late host causes no storm.
     const std::size_t share = parent_listens_ ? 0 : probes_each_round / attendance_.count();
@@ -253,9 +286,10 @@ class Gathering {
     if (next_any_ != rank_ && !tree_.absent().contains(next_any_)) call(next_any_, false);
   }
 
-  void call(Rank rank, bool with_members) {
+  void call(Rank rank, bool with_members, std::uint8_t request = 0) {
     if (!being_called_.insert(rank).second) return;
     Letter message = joiner_.make_message(Purpose::join, rank);
+    message.greeting.is_retry = request;
     if (with_members || is_parent(rank)) message.enclose(members_.arrivals());
     joiner_.call(std::move(message),
                  [this, rank](Outcome& outcome) { handle_outcome(rank, outcome); });
@@ -268,10 +302,14 @@ class Gathering {
       const auto now = Clock::now();
       const auto pause = std::clamp<Clock::duration>(now - started_at_, 2ms, round_);
       parent_listens_ = outcome.is(Verdict::accepted);
-      // A listed port refuses calls until its rank has started.
-      may_have_dead_link_ =
-          outcome.result == Result::unreachable ||
-          (outcome.result == Result::refused && !joiner_.directory.assignment(rank));
+      may_have_dead_link_ = may_be_bad_link(rank, outcome);
+      // The answer comes before the report goes, so it tells of the one before.
+      const bool was_heard =
+          outcome.message.greeting.session >= std::exchange(reported_before_, reported_);
+      if (was_heard || !parent_listens_)
+        unheard_since_ = Clock::time_point::max();
+      else
+        unheard_since_ = std::min(unheard_since_, now);
       report_due_ = now + (parent_listens_ ? round_ : pause);
     }
     if (!roster_) attendance_.note_outcome(rank, outcome);
@@ -288,12 +326,18 @@ class Gathering {
 
   MemberTable members_;
   Attendance attendance_;
+  GoBetweens go_betweens_{joiner_};
   std::set<Rank> being_called_;
-  std::map<Rank, std::vector<Arrival>> held_reports_;  // Until their senders have been called back.
+  std::map<Rank, Report> held_reports_;  // Until their senders have been called back.
   std::set<std::uint64_t> reached_lives_;
   std::optional<Roster> roster_;
   Clock::time_point report_due_{};
   Clock::time_point reported_at_{};
+  // How many of its subtree were in this rank's last two reports to its parent.
+  std::uint64_t reported_ = 0;
+  std::uint64_t reported_before_ = 0;
+  // Since when the parent has answered without having had the report before.
+  Clock::time_point unheard_since_ = Clock::time_point::max();
   bool has_news_ = false;
   bool was_fenced_ = false;  // A replacement has called, so the job has been founded.
   bool parent_listens_ = false;
@@ -319,20 +363,21 @@ void send_roster_to_children(Joiner& joiner, const Roster& roster) {
     if (place.is_vacancy()) tree.leave_out(place.rank);
   }
   std::vector<Rank> children = tree.children_of(joiner.self.rank);
-  children.insert(children.end(), joiner.wards.begin(), joiner.wards.end());
+  std::ranges::copy_if(joiner.wards, std::back_inserter(children),
+                       [&](Rank ward) { return !tree.is_parent_of(joiner.self.rank, ward); });
   while (!children.empty() && Clock::now() < until) {
     for (const Rank child : std::exchange(children, {})) {
       Letter message = joiner.make_message(Purpose::join, child);
       message.enclose(roster);
       // A new call each second or so, since TCP's own retries grow too rare for a cut.
       const auto timeout = std::min<Clock::duration>(until - Clock::now(), call_timeout / 2);
-      joiner.rpc.call({roster[child].endpoint}, std::move(message), timeout,
-                      [&, child](const Outcome& outcome) {
-                        if (joiner.unreached_children.contains(child)) return;
-                        if (outcome.result == Result::silent ||
-                            (outcome.result == Result::unreachable && outcome.refusals.empty()))
-                          children.push_back(child);
-                      });
+      joiner.rpc.call_member(
+          roster[child], std::move(message), timeout, [&, child](const Outcome& outcome) {
+            if (joiner.unreached_children.contains(child)) return;
+            if (outcome.result == Result::silent ||
+                (outcome.result == Result::unreachable && outcome.refusals.empty()))
+              children.push_back(child);
+          });
     }
     joiner.rpc.finish_calls();
     if (!children.empty()) joiner.rpc.wait_for(20ms);

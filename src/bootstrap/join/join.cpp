@@ -228,6 +228,7 @@ Membership join_with(const Options& options, Registry* registry) {
   joiner.listen_for_another_host(roster);
   rpc.stop_serving();
   secret.run = joiner.self.run;
+  if (!listener.is_verified) rpc.detours().add_own(joiner.self.endpoint, loopback_address);
   return {options.rank,
           secret,
           std::move(listener.sockets),

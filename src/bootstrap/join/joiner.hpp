@@ -33,9 +33,9 @@ struct Joiner {
   std::optional<wire::Endpoint> parent_endpoint{};
   /// The most revoked channels that any rank knew of when it accepted the fence.
   std::uint64_t revoked_channels = 0;
-  /// Siblings that cannot reach their parent, and have reported to this rank instead.
+  /// Ranks that need the roster from this one, since a link above them in the tree is bad.
   std::set<Rank> wards{};
-  /// Children that have come only through such a sibling.
+  /// Children that have come only through a go-between.
   std::set<Rank> unreached_children{};
   /// Of the launch's last stage, in which ranks may have moved to other hosts.
   Roster last_roster{};

@@ -45,9 +45,11 @@ Address dialled_address(const wire::Greeting& greeting) {
 }
 
 Call::Call(const Endpoints& endpoints, Letter message, Clock::duration timeout, CallHandler handler,
-           std::vector<wire::Member> relays)
+           std::vector<Bypass> bypasses)
     : untried_(endpoints.begin(), endpoints.end()),
-      relays_(std::move(relays)),
+      bypasses_(std::move(bypasses)),
+      has_relays_(
+          std::ranges::any_of(bypasses_, [](auto& each) { return each.relay.has_value(); })),
       request_(std::move(message)),
       timeout_(timeout),
       handler_(std::move(handler)) {}
@@ -69,7 +71,7 @@ bool Call::update(const wire::Secret& secret, Clock::time_point now) {
   if (outcome_.result == Result::answered) return true;
   if (is_late && is_backing_off_) record(too_busy(untried_.back()));
   if (is_late) return true;
-  if (std::exchange(is_race_, false)) ask_a_relay(secret);
+  if (std::exchange(is_race_, false)) try_a_bypass(secret);
   while (!untried_.empty() && (now >= next_dial_ || (connections_.empty() && !is_backing_off_))) {
     dial(secret);
     is_backing_off_ = false;
@@ -77,30 +79,32 @@ bool Call::update(const wire::Secret& secret, Clock::time_point now) {
     next_dial_ =
         now + std::min<Clock::duration>(attempt_delay, timeout_ / 2 / (untried_.size() + 1));
   }
-  while (untried_.empty() && !relays_.empty() && (now >= next_dial_ || connections_.empty())) {
-    if (next_dial_ = time_for_a_relay(); now < next_dial_ || relays_.empty()) break;
-    ask_a_relay(secret);
+  while (untried_.empty() && !bypasses_.empty() && (now >= next_dial_ || connections_.empty())) {
+    if (next_dial_ = time_for_a_bypass(); now < next_dial_) break;
+    try_a_bypass(secret);
     next_dial_ = now + relay_delay;
   }
   return connections_.empty() && untried_.empty();
 }
 
 Clock::time_point Call::next_update() const {
-  return untried_.empty() && relays_.empty() ? deadline_ : std::min(deadline_, next_dial_);
+  return untried_.empty() && bypasses_.empty() ? deadline_ : std::min(deadline_, next_dial_);
 }
 
 void Call::take(Connection& connection, Clock::time_point now) {
   Outcome outcome = connection.conclude();
   const wire::Greeting& answer = outcome.message.greeting;
   const wire::Greeting& question = request_.greeting;
-  // How a relay fails says nothing about the rank.
-  if (std::ranges::count(asked_relays_, connection.remote()) > 0) {
+  if (is_bypass(connection)) {
     if (outcome.result == Result::answered && is_from_right_rank(question, answer) &&
         !outcome.is(wire::Verdict::busy)) {
       record(std::move(outcome));
     }
     return;
   }
+  // The process has most likely ended, and a card that leads nowhere must not hold up that news.
+  if (!outcome.refusals.empty() && !has_relays_ && !bypasses_.empty())
+    deadline_ = std::min(deadline_, now + attempt_delay + 4 * (now - connection.opened_at()));
   const bool is_busy =
       outcome.is(wire::Verdict::busy) || connection.state() == Connection::State::busy;
   if (is_busy) outcome = too_busy(outcome.remote);
@@ -119,6 +123,7 @@ void Call::take(Connection& connection, Clock::time_point now) {
             {},
             {},
             outcome.remote});
+    outcome_.is_other_rank = outcome_.result != Result::answered;
   } else {
     record(std::move(outcome));
   }
@@ -130,6 +135,7 @@ void Call::record(Outcome outcome) {
   if (outcome.result != Result::answered && !outcome_.problem.empty()) {
     outcome.problem = fmt::format("{}; {}", outcome_.problem, outcome.problem);
     outcome.result = std::max(outcome.result, outcome_.result);
+    outcome.is_other_rank = outcome_.is_other_rank;
     std::ranges::copy(outcome_.refusals, std::back_inserter(outcome.refusals));
     std::ranges::copy(outcome_.strangers, std::back_inserter(outcome.strangers));
   }
@@ -155,29 +161,37 @@ void Call::dial(const wire::Secret& secret) {
                             Handshake(secret, random_value<wire::Nonce>(), request_));
 }
 
+bool Call::is_bypass(const Connection& connection) const {
+  return std::ranges::count(tried_bypasses_, connection.remote()) > 0;
+}
+
 /// A rank that has taken the call is most likely just slow, and more calls would not help it. But
 /// the path may have died since, or pass only small packets, so one relay is asked in the end.
-Clock::time_point Call::time_for_a_relay() {
-  if (outcome_.result >= Result::foreign) relays_.clear();
+Clock::time_point Call::time_for_a_bypass() {
   const auto direct = std::ranges::find_if(connections_, [this](const Connection& connection) {
-    return std::ranges::count(asked_relays_, connection.remote()) == 0 && connection.is_connected();
+    return !is_bypass(connection) && connection.is_connected();
   });
-  if (direct == connections_.end() || relays_.empty()) return {};
-  relays_.erase(relays_.begin(), relays_.end() - 1);
+  if (direct == connections_.end()) return {};
+  while (bypasses_.size() > 1 && bypasses_[0].relay && bypasses_[1].relay)
+    bypasses_.erase(bypasses_.begin());
   return direct->advanced_at() + timeout_ / 2;
 }
 
-void Call::ask_a_relay(const wire::Secret& secret) {
-  const wire::Member relay = relays_.back();
-  relays_.pop_back();
-  os::Descriptor socket = os::start_connecting(relay.endpoint);
-  if (!socket) return;
-  asked_relays_.push_back(relay.endpoint);
-  const Letter passage{wire::passage_for(request_.greeting, relay)};
-  connections_
-      .emplace_back(std::move(socket), relay.endpoint,
-                    Handshake(secret, random_value<wire::Nonce>(), passage))
-      .continue_with(Handshake(secret, random_value<wire::Nonce>(), request_));
+void Call::try_a_bypass(const wire::Secret& secret) {
+  const Bypass bypass = std::move(bypasses_.back());
+  bypasses_.pop_back();
+  const auto handshake = [&](const Letter& letter) {
+    return Handshake(secret, random_value<wire::Nonce>(), letter);
+  };
+  const Letter first =
+      bypass.relay ? Letter{wire::passage_for(request_.greeting, *bypass.relay)} : request_;
+  for (const wire::Endpoint& endpoint : bypass.endpoints) {
+    os::Descriptor socket = os::start_connecting(endpoint);
+    if (!socket) continue;
+    tried_bypasses_.push_back(endpoint);
+    connections_.emplace_back(std::move(socket), endpoint, handshake(first));
+    if (bypass.relay) connections_.back().continue_with(handshake(request_));
+  }
 }
 
 }  // namespace landfall::bootstrap

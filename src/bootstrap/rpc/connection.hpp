@@ -43,6 +43,7 @@ struct Outcome {
   std::vector<wire::Endpoint> strangers{};  ///< Where something else listens.
   /// Of an answered call for the keeper, which its two ends may leave open.
   std::shared_ptr<os::Descriptor> socket{};
+  bool is_other_rank = false;  ///< A stranger has proved the secret, so the link is not to blame.
 
   [[nodiscard]] bool is(wire::Verdict verdict) const {
     return result == Result::answered && message.greeting.verdict == verdict;

@@ -70,22 +70,45 @@ void RpcLoop::serve(std::span<const os::Descriptor> listeners, Answerer answerer
 
 void RpcLoop::call(const Endpoints& endpoints, Letter message, Clock::duration timeout,
                    CallHandler handler, std::vector<wire::Member> relays) {
-  Endpoints dialled = endpoints;
-  for (wire::Endpoint& endpoint : dialled) endpoint = detours_.to(endpoint);
-  for (wire::Member& relay : relays) relay.endpoint = detours_.to(relay.endpoint);
+  enqueue(endpoints, {}, std::move(message), timeout, std::move(handler), std::move(relays));
+}
+
+void RpcLoop::call_member(const wire::Member& member, Letter message, Clock::duration timeout,
+                          CallHandler handler, std::vector<wire::Member> relays) {
+  enqueue({member.endpoint}, wire::other_endpoints(member, std::nullopt), std::move(message),
+          timeout, std::move(handler), std::move(relays));
+}
+
+Endpoints RpcLoop::with_detours(Endpoints endpoints) const {
+  for (wire::Endpoint& endpoint : endpoints) endpoint = detours_.to(endpoint);
+  return endpoints;
+}
+
+void RpcLoop::enqueue(const Endpoints& endpoints, Endpoints other_cards, Letter message,
+                      Clock::duration timeout, CallHandler handler,
+                      std::vector<wire::Member> relays) {
   const Rank target = message.greeting.target_rank;
   const bool is_race = !relays.empty() && proven_relays_.contains(target);
   if (is_race) relays.push_back(proven_relays_.extract(target).mapped());
+  std::vector<Bypass> bypasses;
+  bypasses.reserve(relays.size() + 1);
+  for (const wire::Member& relay : relays)
+    bypasses.push_back({with_detours(wire::endpoints_of(relay, std::nullopt)), relay});
   if (!relays.empty()) {
     handler = [=, this, handler = std::move(handler)](Outcome& outcome) {
-      const auto relay = std::ranges::find(relays, outcome.remote, &wire::Member::endpoint);
-      if (outcome.result == Result::answered && relay != relays.end())
-        proven_relays_[target] = *relay;
+      for (const auto& [cards, relay] : bypasses) {
+        if (relay && outcome.result == Result::answered &&
+            std::ranges::count(cards, outcome.remote) > 0)
+          proven_relays_[target] = *relay;
+      }
       handler(outcome);
     };
   }
-  queued_.emplace_back(dialled, std::move(message), timeout, std::move(handler), std::move(relays));
-  if (is_race) queued_.back().race_first_relay();
+  if (!other_cards.empty())
+    bypasses.insert(bypasses.end() - (is_race ? 1 : 0), Bypass{std::move(other_cards)});
+  queued_.emplace_back(with_detours(endpoints), std::move(message), timeout, std::move(handler),
+                       std::move(bypasses));
+  if (is_race) queued_.back().race_first_bypass();
 }
 
 void RpcLoop::abandon_calls() {

@@ -34,6 +34,9 @@ class RpcLoop {
   /// running ranks that may put it through, if it cannot connect.
   void call(const Endpoints& endpoints, Letter message, Clock::duration timeout,
             CallHandler handler, std::vector<wire::Member> relays = {});
+  /// The same, to a process at all of its cards. A failure is that of its advertised address.
+  void call_member(const wire::Member& member, Letter message, Clock::duration timeout,
+                   CallHandler handler, std::vector<wire::Member> relays = {});
   /// From now on, calls to the first address go to the second.
   wire::Detours& detours() { return detours_; }
   [[nodiscard]] bool has_calls() const { return !calls_.empty() || !queued_.empty(); }
@@ -53,6 +56,9 @@ class RpcLoop {
   [[nodiscard]] Clock::duration time_paused() const { return time_paused_; }
 
  private:
+  [[nodiscard]] Endpoints with_detours(Endpoints endpoints) const;
+  void enqueue(const Endpoints& endpoints, Endpoints other_cards, Letter message,
+               Clock::duration timeout, CallHandler handler, std::vector<wire::Member> relays);
   bool update_calls();
   void update_inbound();
   void accept_inbound(int listener);

@@ -74,7 +74,9 @@ class Socket {
 
   /// The least that the transport has measured.
   [[nodiscard]] virtual Duration round_trip() const = 0;
-  /// How much longer than that its packets have lately taken.
+  /// The most that one of its packets may hold.
+  [[nodiscard]] virtual std::size_t segment_bytes() const { return 0; }
+  /// How much longer than `round_trip` its packets have lately taken.
   [[nodiscard]] virtual Duration queueing_delay() const { return {}; }
   /// How much of what was written has been acknowledged. A relay may have done that.
   [[nodiscard]] virtual std::uint64_t acknowledged_bytes() const = 0;

@@ -5,12 +5,6 @@
 namespace landfall::protocol {
 namespace {
 
-std::vector<wire::Endpoint> endpoints_of(const wire::Member& member, const wire::Member& caller) {
-  std::vector<wire::Endpoint> endpoints = wire::other_endpoints(member, caller);
-  endpoints.insert(endpoints.begin(), member.endpoint);
-  return endpoints;
-}
-
 /// All zeros if the member lists no such card.
 wire::Card card_at(const wire::Endpoint& endpoint, const wire::Member& member) {
   const auto found = std::ranges::find_if(member.cards, [&](const wire::Card& card) {

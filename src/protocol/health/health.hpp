@@ -55,8 +55,8 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   // Inputs from the Engine.
 
   void take_call(Caller caller) override;
-  void ask_for_call(Rank peer, Token dial) override {
-    send_notice(peer, wire::Notice::Kind::call_back, dial);
+  void ask_for_call(Rank peer, Token dial, std::uint8_t card) override {
+    send_notice(peer, wire::Notice::Kind::call_back, dial, std::string(1, static_cast<char>(card)));
   }
   void tell_of_detour(Rank peer, Rank relay, bool is_padded) override {
     send_notice(peer, wire::Notice::Kind::detour, relay, is_padded ? "padded" : "");

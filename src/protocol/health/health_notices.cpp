@@ -92,9 +92,10 @@ void Health::handle_notice(const wire::Notice& notice, std::string_view why) {
     return;
   using Kind = wire::Notice::Kind;
   if (notice.kind == Kind::abort) return abort(static_cast<int>(notice.session));
-  if (notice.kind == Kind::call_back) return router_.call_back(notice.from, notice.session);
   if (notice.kind == Kind::detour)
     return router_.pathfinder().follow(notice.from, notice.session, !why.empty());
+  if (notice.kind == Kind::call_back)
+    return router_.call_back(notice.from, notice.session, value_in<std::uint8_t>(why).value_or(0));
   if (notice.kind == Kind::any_caller) {
     // Accepting now could close the very connection that is being read.
     questions_.emplace(notice.from, notice.session);

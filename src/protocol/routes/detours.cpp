@@ -33,6 +33,12 @@ std::optional<Route> Detours::best_to(Rank peer,
   return best;
 }
 
+wire::Endpoint Detours::address_of(Rank rank, unsigned card) const {
+  if (card == 0) return addresses_.of(rank).endpoint;
+  const std::vector<wire::Endpoint> endpoints = wire::endpoints_of(roster_[rank], roster_.self());
+  return endpoints[(card - 1) % endpoints.size()];
+}
+
 std::optional<Route> Detours::chain_to(Rank peer) const {
   const std::optional<Rank> hop = gossip_.next_hop_to(peer);
   if (!hop || *hop == peer || topology_.has_working_link(peer)) return std::nullopt;

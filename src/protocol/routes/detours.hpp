@@ -36,7 +36,8 @@ class Detours {
                                              absl::FunctionRef<Promise(Rank)> promise_of) const;
   /// Along the way that the peer's heartbeats come, unless the two trade heartbeats.
   [[nodiscard]] std::optional<Route> chain_to(Rank peer) const;
-  [[nodiscard]] wire::Endpoint address_of(Rank rank) const { return addresses_.of(rank).endpoint; }
+  /// `card` counts as `Route::far_card` does.
+  [[nodiscard]] wire::Endpoint address_of(Rank rank, unsigned card = 0) const;
 
  private:
   [[nodiscard]] Route through(Rank relay, bool is_chain) const {

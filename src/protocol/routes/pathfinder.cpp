@@ -48,10 +48,8 @@ void Pathfinder::note_traffic(Rank peer) {
 void Pathfinder::note_passed(const Trial& trial, Duration took) {
   Path& path = paths_[trial.peer];
   if (path.is_padded && !trial.is_padded) return;
-  // The trouble may be of large packets only. Padding would clog a slow link, and is of no use
-  // without a third rank.
-  if (path.search && !path.is_padded && trial.route == path.route && took < config_.pace() &&
-      roster_.size() > 2) {
+  // The trouble may be of large packets only.
+  if (path.search && !path.is_padded && trial.route == path.route) {
     driver_.end_trials(trial.peer, false);
     path.is_padded = true;
     path.trial_took = took;
@@ -144,7 +142,7 @@ void Pathfinder::try_other_routes(Rank peer, Path& path) {
   // Among busy hosts every dial is slow, and each search would make that worse.
   if (driver_.may_be_busy(peer)) return;
   if (search.rounds++ % 2 == 1 && search.untried.empty()) {
-    search.untried = routes_to(peer);
+    search.untried = routes_to(peer, search);
     path.tried_relays.clear();
   }
   for (int trials = 0; trials < trials_in_a_round && !search.untried.empty();
@@ -159,22 +157,38 @@ void Pathfinder::try_other_routes(Rank peer, Path& path) {
 /// A chain ties up several ranks, so one relay goes first. But only a chain keeps to links that are
 /// known to work, so it comes before the search has called many hosts. The direct route comes last,
 /// since its first trial is still open.
-std::deque<Route> Pathfinder::routes_to(Rank peer) const {
-  const std::vector<Route> others = routes_by_other_addresses(roster_[peer], roster_.self());
-  std::deque<Route> routes(others.begin(), others.end());
+std::deque<Pathfinder::Plan> Pathfinder::routes_to(Rank peer, Search& search) const {
+  std::deque<Plan> plans;
+  for (const Route& route : routes_by_other_addresses(roster_[peer], roster_.self()))
+    plans.push_back({route});
   const std::size_t relays = std::min<std::size_t>(roster_.size() - 2, most_relays);
   for (std::size_t relay = 0; relay <= relays; ++relay) {
     // A peer that the whole job asks at once has no sockets for most of them.
-    if (relay % relays_in_a_row == 0) routes.push_back({Route::Kind::call_back});
+    if (relay % relays_in_a_row == 0)
+      plans.push_back(with_cards({Route::Kind::call_back}, peer, search.rows++));
     if (relay % relays_in_a_row == 1)
-      routes.push_back({.kind = Route::Kind::detour, .is_chain = true});
-    if (relay < relays) routes.push_back({Route::Kind::detour});
+      plans.push_back({{.kind = Route::Kind::detour, .is_chain = true}});
+    if (relay < relays) plans.push_back(with_cards({Route::Kind::detour}, peer, search.rows - 1));
   }
-  routes.emplace_back();
-  return routes;
+  plans.emplace_back();
+  return plans;
 }
 
-std::optional<Route> Pathfinder::fill_in(Rank peer, const Path& path, const Route& planned) const {
+/// Heartbeats show which cards work only for a few ranks, and only for small packets. So their
+/// choice takes turns with every pair of cards, from the last.
+Pathfinder::Plan Pathfinder::with_cards(Route route, Rank peer, unsigned turn) const {
+  const auto cards =
+      static_cast<unsigned>(std::max(wire::endpoints_of(roster_[peer], std::nullopt).size(),
+                                     wire::endpoints_of(roster_.self(), std::nullopt).size()));
+  turn %= cards * cards + 1;
+  if (cards == 1 || turn == 0) return {route};
+  const unsigned pair = cards * cards - turn;
+  route.far_card = static_cast<std::uint8_t>(1 + pair % cards);
+  return {route, 1 + pair / cards};
+}
+
+std::optional<Route> Pathfinder::fill_in(Rank peer, const Path& path, const Plan& plan) const {
+  const Route& planned = plan.route;
   if (planned.kind != Route::Kind::detour) return planned;
   // Heartbeats show nothing of what a link does to large packets.
   if (planned.is_chain)
@@ -183,7 +197,7 @@ std::optional<Route> Pathfinder::fill_in(Rank peer, const Path& path, const Rout
   for (const auto& [other, theirs] : paths_) {
     if (theirs.route.has_one_relay() && !theirs.search) in_use.insert(theirs.route.relay.rank);
   }
-  return detours_.best_to(peer, [&](Rank rank) {
+  std::optional<Route> best = detours_.best_to(peer, [&](Rank rank) {
     using enum Detours::Promise;
     if (path.tried_relays.contains(rank)) return tried;
     if (path.search && rank == path.search->hint) return hinted;
@@ -193,10 +207,14 @@ std::optional<Route> Pathfinder::fill_in(Rank peer, const Path& path, const Rout
       return troubled;
     return in_use.contains(rank) ? relaying : unknown;
   });
+  if (!best) return best;
+  best->address = detours_.address_of(best->relay.rank, plan.near_card);
+  best->far_card = planned.far_card;
+  return best;
 }
 
 void Pathfinder::try_one_relay(Rank peer, Path& path) {
-  const std::optional<Route> route = fill_in(peer, path, {Route::Kind::detour});
+  const std::optional<Route> route = fill_in(peer, path, {{Route::Kind::detour}});
   if (route) start_trial(peer, path, *route);
   if (!route || path.tried_relays.size() >= most_relays) path.tried_relays.clear();
 }
@@ -225,7 +243,8 @@ void Pathfinder::settle(Rank peer, Path& path, Route route) {
   if (route == old) return;
   if (route.is_direct()) path.returned_at = now;
   driver_.change_route(peer, route, has_died && path.relapses == 0);
-  if (route.kind == Route::Kind::detour)
+  // The peer would follow on the cards that heartbeats take.
+  if (route.kind == Route::Kind::detour && route.far_card == 0)
     driver_.tell_of_detour(peer, route.is_chain ? roster_.size() : route.relay.rank,
                            path.is_padded);
 }

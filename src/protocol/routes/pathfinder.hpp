@@ -75,12 +75,18 @@ class Pathfinder {
  private:
   static constexpr Time long_ago{-1h};
 
+  struct Plan {
+    Route route{};           ///< A detour's relay is chosen when its turn comes.
+    unsigned near_card = 0;  ///< The relay's, counted as `Route::far_card` is.
+  };
+
   struct Search {
     Time began;
     Time troubled_at;
     unsigned rounds = 0;
-    std::optional<Rank> hint{};    ///< A relay that has worked for the peer.
-    std::deque<Route> untried{};   ///< A detour's relay is chosen when its turn comes.
+    std::optional<Rank> hint{};  ///< A relay that has worked for the peer.
+    std::deque<Plan> untried{};
+    unsigned rows = 0;             ///< Of relays that have been planned. Each takes other cards.
     std::optional<Route> found{};  ///< It is taken at the next step.
   };
 
@@ -100,10 +106,10 @@ class Pathfinder {
   void take_step(Rank peer, Path& path);
   void try_current_routes(Rank peer, Path& path);
   void try_other_routes(Rank peer, Path& path);
-  [[nodiscard]] std::deque<Route> routes_to(Rank peer) const;
+  [[nodiscard]] std::deque<Plan> routes_to(Rank peer, Search& search) const;
+  [[nodiscard]] Plan with_cards(Route route, Rank peer, unsigned turn) const;
   /// Chooses the relay of a detour. Empty if there is none.
-  [[nodiscard]] std::optional<Route> fill_in(Rank peer, const Path& path,
-                                             const Route& planned) const;
+  [[nodiscard]] std::optional<Route> fill_in(Rank peer, const Path& path, const Plan& plan) const;
   void try_one_relay(Rank peer, Path& path);
   bool start_trial(Rank peer, Path& path, const Route& route);
   void try_better_addresses(Rank peer, Path& path, Route::Kind than);

@@ -1,10 +1,12 @@
 #include "protocol/routes/route.hpp"
 
+#include <bit>
+
 namespace landfall::protocol {
 namespace {
 
 /// In relays after the first. Heartbeats cross the largest job in fewer hops.
-constexpr std::uint32_t longest_chain = 32;
+constexpr std::uint8_t longest_chain = 32;
 
 /// It lets a dial that waits for a call back be timed, repeated and given up like any other.
 class StandIn final : public Socket {
@@ -39,7 +41,8 @@ Handshakes::Way open(const Route& route, const wire::Endpoint& endpoint,
   if (route.kind == Route::Kind::other_address) return {dial(route.address)};
   if (route.kind == Route::Kind::call_back) return {{std::make_unique<StandIn>()}};
   wire::Greeting passage = wire::passage_for(greeting, route.relay);
-  if (route.is_chain) passage.address = longest_chain;
+  passage.address = std::bit_cast<std::uint32_t>(
+      Onward{route.is_chain ? longest_chain : std::uint8_t{0}, route.far_card});
   return {dial(route.address), passage};
 }
 

@@ -22,13 +22,23 @@ struct Route {
   wire::Endpoint address{};  ///< That other one, or the relay's.
   /// The relay may go through further relays, along the way that the peer's heartbeats come.
   bool is_chain = false;
+  /// Which address the relay, or the peer that calls back, is to dial: 1 for the advertised one,
+  /// and so on. With 0 it takes the one at which heartbeats pass.
+  std::uint8_t far_card = 0;
 
   [[nodiscard]] bool is_direct() const { return kind == Kind::direct; }
   [[nodiscard]] bool has_one_relay() const { return kind == Kind::detour && !is_chain; }
   bool operator==(const Route& other) const {
     return kind == other.kind && relay.life == other.relay.life && address == other.address &&
-           is_chain == other.is_chain;
+           is_chain == other.is_chain && far_card == other.far_card;
   }
+};
+
+/// What a request to relay carries in its `address`.
+struct Onward {
+  std::uint8_t relays = 0;  ///< How many more the relay may go through.
+  std::uint8_t far_card = 0;
+  std::uint16_t unused = 0;
 };
 
 std::vector<Route> routes_by_other_addresses(const wire::Member& peer, const wire::Member& self);

@@ -1,6 +1,7 @@
 #include "protocol/routes/router.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "protocol/health/client.hpp"
 
@@ -10,8 +11,9 @@ namespace {
 using wire::Purpose;
 using wire::Verdict;
 
-/// More than a jumbo frame holds.
-constexpr std::size_t padding_bytes = 9216;
+/// More than a jumbo frame holds, since a relay's other leg may have a larger MTU than this host.
+constexpr std::size_t least_padding_bytes = 9216;
+constexpr std::size_t most_padding_bytes = 1 << 20;
 
 // A trial's `session` says which route it takes. From `first_relay` on, it names the relay.
 // A chain's is beyond the last rank.
@@ -26,7 +28,11 @@ Relay::Pair pair_of(const wire::Greeting& request) {
   return std::minmax({request.sender.rank, static_cast<Rank>(request.session)});
 }
 
-std::string padding(bool is_wanted) { return std::string(is_wanted ? padding_bytes : 0, ' '); }
+/// A segment holds at most half of the window, which starts at 64 KiB and takes a while to grow.
+std::size_t padding_bytes_for(std::size_t segment_bytes) {
+  return segment_bytes > (32 << 10) ? most_padding_bytes
+                                    : std::max(2 * segment_bytes, least_padding_bytes);
+}
 
 }  // namespace
 
@@ -141,11 +147,19 @@ bool Router::start_trial(const Pathfinder::Trial& trial) {
   greeting.is_retry = trial.is_for_stripe ? 0 : 1;
   Handshakes::Way way = open(trial.route, roster_[trial.peer].endpoint, greeting,
                              [this](const wire::Endpoint& at) { return host_.dial_for_data(at); });
-  const Token token =
-      handshakes_.dial(std::move(way), {greeting, padding(trial.is_padded)}, host_.random_nonce());
+  // A call back has no socket as yet, so it goes by those of the peer's other trials.
+  std::size_t& segment_bytes = segment_bytes_[trial.peer];
+  const bool crosses_a_link =
+      roster_[trial.peer].endpoint.address != roster_.self().endpoint.address;
+  if (way.opened.socket && crosses_a_link)
+    segment_bytes = std::max(segment_bytes, way.opened.socket->segment_bytes());
+  wire::Letter letter{greeting,
+                      std::string(trial.is_padded ? padding_bytes_for(segment_bytes) : 0, ' ')};
+  const Token token = handshakes_.dial(std::move(way), std::move(letter), host_.random_nonce());
   if (!handshakes_.contains(token)) return true;
   trials_.emplace(token, OwnTrial{trial, clock_.awake()});
-  if (trial.route.kind == Route::Kind::call_back) listener_.ask_for_call(trial.peer, token);
+  if (trial.route.kind == Route::Kind::call_back)
+    listener_.ask_for_call(trial.peer, token, trial.route.far_card);
   return true;
 }
 
@@ -187,11 +201,12 @@ void Router::report_stripe(Rank peer, const Route& route, bool works) {
   host_.tell_engine([=](HealthClient& engine) { engine.report_stripe(peer, route, works); });
 }
 
-void Router::call_back(Rank peer, Token dial) {
+void Router::call_back(Rank peer, Token dial, std::uint8_t card) {
   if (!make_room(0)) return;
   wire::Greeting greeting = greeting_to(peer, Purpose::call_back);
   greeting.session = dial;
-  handshakes_.dial({host_.dial_for_data(roster_[peer].endpoint)}, {greeting}, host_.random_nonce());
+  handshakes_.dial({host_.dial_for_data(detours_.address_of(peer, card))}, {greeting},
+                   host_.random_nonce());
 }
 
 void Router::handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) {
@@ -216,7 +231,7 @@ wire::Letter Router::answer(const wire::Greeting& greeting) {
            .job_size = roster_.size(),
            .purpose = greeting.purpose,
            .verdict = verdict},
-          padding(verdict == Verdict::accepted && greeting.report_bytes > 0)};
+          std::string(verdict == Verdict::accepted ? greeting.report_bytes : 0, ' ')};
 }
 
 Verdict Router::judge(const wire::Greeting& greeting) const {
@@ -226,7 +241,7 @@ Verdict Router::judge(const wire::Greeting& greeting) const {
     return judge_request_to_relay(greeting);
   if (!wire::is_about_routes(greeting.purpose) || greeting.job_size != roster_.size() ||
       sender.rank >= roster_.size() || greeting.target_life != roster_.self().life ||
-      greeting.report_bytes > padding_bytes) {
+      greeting.report_bytes > most_padding_bytes) {
     return Verdict::wrong_peer;
   }
   const bool is_member = roster_.is_current(sender.rank, sender.life) ||
@@ -254,7 +269,8 @@ Verdict Router::judge_request_to_relay(const wire::Greeting& greeting) const {
 std::optional<wire::Endpoint> Router::callee_of(const wire::Greeting& request) const {
   if (wire::asks_for_keeper(request)) return keeper_;
   if (request.session >= roster_.size() || request.session == config_.rank) return std::nullopt;
-  return detours_.address_of(static_cast<Rank>(request.session));
+  return detours_.address_of(static_cast<Rank>(request.session),
+                             std::bit_cast<Onward>(request.address).far_card);
 }
 
 // After the handshake.
@@ -275,15 +291,17 @@ void Router::put_through(Greeted greeted) {
   if (!caller->ticket || !ticket) return;
   const wire::Greeting& asked = greeted.theirs;
   const auto target = static_cast<Rank>(asked.session);
+  auto onward = std::bit_cast<Onward>(asked.address);
   const std::optional<Route> chain =
-      asked.address > 0 && !wire::asks_for_keeper(asked) ? detours_.chain_to(target) : std::nullopt;
+      onward.relays > 0 && !wire::asks_for_keeper(asked) ? detours_.chain_to(target) : std::nullopt;
   Opened callee = host_.dial_for_data(chain ? chain->address : callee_of(asked).value());
   if (!callee.socket) return;
   callee.socket->ticket = std::move(ticket);
   if (!chain) return relay_.splice(pair_of(asked), std::move(caller), std::move(callee.socket));
 
   wire::Greeting passage = wire::passage_for(greeting_to(target, Purpose::relay), chain->relay);
-  passage.address = asked.address - 1;
+  --onward.relays;
+  passage.address = std::bit_cast<std::uint32_t>(onward);
   passage.is_retry = asked.is_retry;
   const Token dial = handshakes_.dial({std::move(callee)}, {passage}, host_.random_nonce());
   if (handshakes_.contains(dial))

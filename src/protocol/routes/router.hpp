@@ -18,8 +18,8 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   class Listener {
    public:
     /// Has the peer's router hear of it by `call_back`.
-    virtual void ask_for_call(Rank peer, Token dial) = 0;
     virtual void tell_of_detour(Rank peer, Rank relay, bool is_padded) = 0;
+    virtual void ask_for_call(Rank peer, Token dial, std::uint8_t card) = 0;
     /// A connection that this rank has made for a peer, which is the caller on it from now on.
     virtual void take_call(Caller caller) = 0;
 
@@ -46,7 +46,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   void note_keeper(const wire::Endpoint& endpoint) { keeper_ = endpoint; }
   void accept(std::unique_ptr<Socket> socket);
   /// The peer cannot reach this rank, and asks for a connection for one of its dials.
-  void call_back(Rank peer, Token dial);
+  void call_back(Rank peer, Token dial, std::uint8_t card);
 
   /// False if the token is not one of its own.
   bool handle_socket(Token token, bool readable);
@@ -124,6 +124,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   Stripes stripes_{config_, clock_, roster_, *this};
   Relay relay_{config_, clock_};
   std::map<Token, OwnTrial> trials_;
+  std::map<Rank, std::size_t> segment_bytes_;   ///< The largest that each peer's trials have had.
   std::vector<SocketBudget::Ticket> borrowed_;  ///< From the share for data.
   /// Those that wait for the next relay of their chain, by the dial to it.
   std::map<Token, ChainedCaller> chained_callers_;

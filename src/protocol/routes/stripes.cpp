@@ -11,7 +11,9 @@ constexpr int most_ticks_between_trials = 320;
 }  // namespace
 
 void Stripes::note_tiles(Rank peer) {
-  if (peers_.contains(peer)) return;
+  // Traffic within a host crosses no card.
+  if (peers_.contains(peer) || roster_[peer].endpoint.address == roster_.self().endpoint.address)
+    return;
   const std::vector<Route> routes = routes_by_other_addresses(roster_[peer], roster_.self());
   if (routes.empty()) return;
   Peer& added = peers_[peer];

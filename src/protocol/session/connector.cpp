@@ -282,7 +282,9 @@ void Connector::call(const Call& call, SocketBudget::Ticket ticket, Token first)
   }
   const Token dial = handshakes_.dial(std::move(way), {call.greeting}, host_.random_nonce(), first);
   if (route.kind == Route::Kind::call_back)
-    host_.tell_health([=](Health& health) { health.ask_for_call(rank, dial); }, true);
+    host_.tell_health(
+        [=, card = route.far_card](Health& health) { health.ask_for_call(rank, dial, card); },
+        true);
 }
 
 void Connector::set_route(const wire::Member& peer, const Route& route) {

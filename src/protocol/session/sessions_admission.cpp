@@ -134,8 +134,10 @@ Verdict Sessions::judge_fence(const wire::Greeting& greeting) {
   // The report comes only after the answer. With this, one call is enough for a lone replacement.
   learn(wire::vacancy_behind(sender));
   if (request == wire::FenceRequest::introduction) learn(sender);
-  if (request == wire::FenceRequest::call_back)
-    context_.tell_health([at = sender.endpoint](Health& health) { health.call_joiner(at); });
+  if (request == wire::FenceRequest::call_back) {
+    for (const wire::Endpoint& at : wire::endpoints_of(sender, context_.self().member))
+      context_.tell_health([at](Health& health) { health.call_joiner(at); });
+  }
   return is_closing() ? Verdict::left : Verdict::accepted;
 }
 

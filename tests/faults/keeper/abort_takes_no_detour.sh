@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # I17, V14. `landfall abort` runs on a host that reaches every rank, but whose link to the keeper is dead. The job must end.
 # CONTROL=1: that link works.
-# Known issue: abort gave [1-9].*does not answer
 source "$(dirname "$0")/lib.sh"
 scenario <<'END'
 job = Job(3)
@@ -14,5 +13,5 @@ if not CONTROL:
 done = job.landfall(desk, "abort", "--code", "7", **job.rank_env)
 ended = until(lambda: all(rank.status() == 7 for rank in ranks), 5)
 text = f"abort gave {done.returncode} '{done.stderr.strip()}', and the ranks {[rank.status() for rank in ranks]}"
-holds(text) if ended else bug(text)
+holds(text) if ended and done.returncode == 0 else bug(text)
 END

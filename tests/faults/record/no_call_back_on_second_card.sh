@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Two hosts with two cards each. Host 1's firewall takes no new calls from host 0, and the first network dies. Rank 1 can still call
 # rank 0 in the second, so rank 0's message must get through. In the control, the second network dies instead.
-# Known issue: calls pass one way, and network .*is dead: after .*s, send to rank
 source "$(dirname "$0")/lib.sh"
 lab <<'END'
 network(2, cards=2); start(2); sleep(1)

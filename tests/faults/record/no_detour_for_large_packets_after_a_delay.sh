@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Four hosts, with a round trip of 50 ms between any two. The link between ranks 0 and 1 begins to drop packets of over 1,000 bytes.
 # A record must get through by way of rank 2 or 3. The control has the same bad link, with a round trip of 2 ms.
-# Known issue: a link drops large packets, with a round trip of .*s: after .*s,
 source "$(dirname "$0")/lib.sh"
 lab <<'END'
 trip = .002 if CONTROL else setting('ROUND_TRIP', .05)

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Four hosts with an MTU of 16,000. The link between ranks 0 and 1 begins to drop packets of over 9,600 bytes. A tile must get through
 # by way of rank 2 or 3. In the control, the MTU is 9,000 and the link drops packets of over 1,500 bytes.
-# Known issue: an MTU of .*and a link that passes .*bytes: after .*s, send
 source "$(dirname "$0")/lib.sh"
 lab <<'END'
 mtu, largest = (9000, 1500) if CONTROL else (setting('MTU', 16000), setting('LARGEST', 9600))

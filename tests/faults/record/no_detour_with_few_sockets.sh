@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Four ranks may each open 32 sockets, which `join` accepts. The link between ranks 0 and 1 dies, and a record must go round it.
 # The control has 64 sockets.
-# Known issue: the peer is lost
 source "$(dirname "$0")/lib.sh"
 lab <<'END'
 settings['LANDFALL_MAX_SOCKETS'] = '64' if CONTROL else '32'

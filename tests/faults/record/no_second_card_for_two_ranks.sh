@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Two hosts with two cards each. The first network begins to drop packets of over 1,000 bytes. A record must get through by the second.
 # The control has a third rank, which takes no part and is behind the same fault.
-# Known issue: ranks whose first network drops large packets: after .*s, send to
 source "$(dirname "$0")/lib.sh"
 lab <<'END'
 size = 3 if CONTROL else 2

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Three hosts with 12 ranks each. The link between hosts 0 and 1 is dead from the start, and both reach host 2. The job must start.
 # The control has the same dead link, and 4 ranks on each host.
-# Known issue: rank .*of .*waited .*s to join; missing: ranks .*-.*rank .*cannot
 source "$(dirname "$0")/lib.sh"
 lab <<'END'
 slots = 4 if CONTROL else setting('SLOTS', 12)

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Four hosts with two cards each. Host 0 loses its first cable, and host 1 its second. The two go on talking through the others.
 # Then rank 0 is killed and started again, and must join. In the control, the two cables are the other way round.
-# Known issue: the old process reached rank .*but this replacement for rank .*waited
 source "$(dirname "$0")/lib.sh"
 lab <<'END'
 network(4, cards=2); start(4); sleep(1)

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Three hosts. The link between ranks 0 and 1 damages every packet with data, so they talk through rank 2. Then rank 1 is killed and
 # started again, and must join. In the control, the link drops those packets instead.
-# Known issue: the old process reached rank .*but this replacement for rank .*waited
 source "$(dirname "$0")/lib.sh"
 lab <<'END'
 network(3); start(3); sleep(1)

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Three hosts with two cards each. Host 0's first card goes, as when its driver is unloaded. Rank 0 still reaches the others by the
 # second, and must still reach itself. In the control, the second card goes instead.
-# Known issue: card .*is gone: after .*s, send to rank .*:.*tag
 source "$(dirname "$0")/lib.sh"
 lab <<'END'
 network(3, cards=2); start(3)

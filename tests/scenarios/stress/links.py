@@ -63,6 +63,9 @@ def a_stranger_is_cut_off(idle_seconds: float = 20) -> str:
 def quiet_links_are_cut(size: int = 64, any_source: bool = False, relays: bool = True) -> str:
     """Seven ranks each lose their link to one distant rank, which sends to them 11 s later."""
     router = Router(size)
+    if not relays:
+        # A packet that holds one greeting, whose purpose is `relay`.
+        router.filter("meta l4proto tcp ip length 212 @th,1120,8 8 reject with tcp reset")
     job = StressJob(size, router, LANDFALL_MAX_SOCKETS=512 if relays else 32).start_all()
     peers = {rank: (rank + size // 8 * rank + size // 16 + 4) % size for rank in range(7)}
     peers = {rank: peer for rank, peer in peers.items() if peer > 7}
