@@ -4,6 +4,8 @@
 #include <fmt/ranges.h>
 #include <sys/stat.h>
 
+#include <mutex>
+
 #include "bootstrap/failure.hpp"
 #include "bootstrap/text.hpp"
 
@@ -13,6 +15,34 @@ namespace {
 void hash_into(std::span<std::uint8_t> hash, std::string_view text) {
   crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(text.data()),
                      text.size(), nullptr, 0);
+}
+
+using Key = decltype(wire::Secret::key);
+
+/// Argon2id, with the least cost that is usually advised for passwords, since every rank of a host
+/// pays it at once. The salt is fixed, since observers know nothing of a job but its secret.
+Key stretch(const Key& hash) {
+  constexpr unsigned passes = 2;
+  constexpr std::size_t memory_bytes = 19 << 20;
+  constexpr std::string_view salt = "landfall secret1";
+  static_assert(salt.size() == crypto_pwhash_SALTBYTES);
+  Key key{};
+  if (sodium_init() < 0 ||
+      crypto_pwhash(key.data(), key.size(), reinterpret_cast<const char*>(hash.data()), hash.size(),
+                    reinterpret_cast<const unsigned char*>(salt.data()), passes, memory_bytes,
+                    crypto_pwhash_ALG_ARGON2ID13) != 0) {
+    give_up("cannot make a key from the job's secret: {}", errno_text());
+  }
+  return key;
+}
+
+/// One process reads its secret file several times.
+Key stretch_once(const Key& hash) {
+  static std::mutex mutex;
+  static std::pair<Key, Key> last;
+  const std::scoped_lock lock(mutex);
+  if (last.first != hash) last = {hash, stretch(hash)};
+  return last.second;
 }
 
 }  // namespace
@@ -29,6 +59,8 @@ bool is_secret_text(std::string_view text) {
 wire::Secret secret_from_text(std::string_view text) {
   wire::Secret secret;
   hash_into(secret.key, trim(text));
+  // A person may have chosen any other text, and a recorded handshake can confirm a guess at it.
+  if (!is_secret_text(trim(text))) secret.key = stretch_once(secret.key);
   return secret;
 }
 

@@ -20,7 +20,8 @@ T random_value() {
 /// 256 random bits, in hexadecimal.
 std::string make_secret_text();
 bool is_secret_text(std::string_view text);
-/// Spaces and line ends around the text do not count.
+/// Spaces and line ends around the text do not count. Unless it `is_secret_text`, this takes tens
+/// of milliseconds on purpose.
 wire::Secret secret_from_text(std::string_view text);
 /// Refuses a file that is short, or open to every user.
 std::string read_secret_text(const std::string& path);

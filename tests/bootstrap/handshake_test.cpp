@@ -37,6 +37,34 @@ TEST(Handshake, TellsAStrangerNothingButTheChallenge) {
             sizeof(wire::knock_for({})) + sizeof(wire::Challenge) + sizeof(wire::Greeting));
 }
 
+/// Gives `side` the bytes as if they had come from the other end.
+void play(std::span<const std::byte> bytes, wire::Handshake& side) {
+  for (; !bytes.empty() && !side.input().empty(); bytes = bytes.subspan(1)) {
+    side.input().front() = bytes.front();
+    side.read(1);
+  }
+}
+
+TEST(Handshake, ThatWasRecordedFoolsNeitherSideOfALaterOne) {
+  HandshakePair recorded("", "");
+  play(recorded.acceptor.output(), recorded.dialler);
+  play(recorded.dialler.output(), recorded.acceptor);
+  // With the very nonces of the recording it does, which shows that the recording is whole.
+  for (const bool is_fresh : {false, true}) {
+    const auto nonce = [&](const wire::Handshake& old) {
+      return is_fresh ? wire::random_nonce() : old.nonce();
+    };
+    wire::Handshake dialler(wire::Secret{1}, nonce(recorded.dialler), recorded.dialler.sent());
+    wire::Handshake acceptor(wire::Secret{1}, nonce(recorded.acceptor),
+                             [](const wire::Greeting&) { return wire::Letter{}; });
+    play(recorded.acceptor.output(), dialler);
+    play(recorded.dialler.output(), acceptor);
+    const auto expected = is_fresh ? wire::Handshake::Stage::failed : wire::Handshake::Stage::done;
+    EXPECT_EQ(dialler.stage(), expected);
+    EXPECT_EQ(acceptor.stage(), expected);
+  }
+}
+
 TEST(Handshake, HoldsBackTheReportUnlessAccepted) {
   HandshakePair pair("question", "roster", wire::Verdict::running);
   pair.run(64);

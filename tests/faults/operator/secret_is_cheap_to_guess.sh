@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # I7. A secret may be text that a person has typed. So two plain hashes must not be enough to check a guess at it against a
 # recorded handshake. This records `landfall status` on a job of its own. CONTROL=1: the guess is wrong.
-# Known issue: confirm the secret
 source "$(dirname "$0")/lib.sh"
 build ../launcher/program
 (umask 077 && printf 'seismic survey 12' >secret)
