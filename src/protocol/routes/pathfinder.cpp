@@ -14,6 +14,8 @@ constexpr std::size_t most_relays = 64;
 constexpr std::size_t relays_in_a_row = 7;
 /// Trouble that lasts is reported more often than this.
 constexpr int ticks_of_trouble = 25;
+/// For so long a search takes only a relay that has room to spare.
+constexpr int ticks_of_choosing = 8;
 /// A link that dies again within this time has not really healed.
 constexpr Duration probation = 1min;
 
@@ -28,6 +30,8 @@ void Pathfinder::note_trouble(Rank peer) {
   }
   // It may stem from the connections that the last search has already dealt with.
   if (now - path.settled_at < 3 * config_.pace()) return;
+  // On a long path the first dials seem slow, and another move would start them afresh.
+  if (now - path.moved_at < 2 * path.travel) return;
   if (path.route.is_direct()) path.is_padded = false;
   path.search = {.began = now, .troubled_at = now};
   schedule(path, {});
@@ -45,19 +49,20 @@ void Pathfinder::note_traffic(Rank peer) {
   if (const auto found = paths_.find(peer); found != paths_.end()) found->second.has_traffic = true;
 }
 
-void Pathfinder::note_passed(const Trial& trial, Duration took) {
+void Pathfinder::note_passed(const Trial& trial, Duration travel, Duration delay) {
   Path& path = paths_[trial.peer];
+  path.travel = travel;
   if (path.is_padded && !trial.is_padded) return;
   // The trouble may be of large packets only.
   if (path.search && !path.is_padded && trial.route == path.route) {
     driver_.end_trials(trial.peer, false);
     path.is_padded = true;
-    path.trial_took = took;
+    path.trial_delay = delay;
     path.search = {.began = path.search->began, .troubled_at = clock_.awake()};
     return schedule(path, {});
   }
   if (trial.route.is_direct() || !path.route.is_direct()) {
-    path.trial_took = took;
+    path.trial_delay = delay;
     const bool stays_away = !trial.route.is_direct() && trial.route == path.route;
     settle(trial.peer, path, trial.route);
     // Its trouble is unexplained, and each such search would put off the return to a healed link.
@@ -67,17 +72,18 @@ void Pathfinder::note_passed(const Trial& trial, Duration took) {
   if (!path.search) return;
   std::optional<Route>& found = path.search->found;
   if (found) {
-    if (trial.route.kind < found->kind) found = trial.route;
+    if (trial.route.kind < found->kind || found->is_chain) found = trial.route;
     return;
   }
+  // On a long path a chain may win by a hair, and a later move to one relay would cost seconds.
+  if (!trial.route.is_chain || travel < config_.pace()) driver_.end_trials(trial.peer, true);
   // The peer may just have woken, or a cut of all its links have healed.
-  driver_.end_trials(trial.peer, true);
   if (!start_trial(trial.peer, path, {})) return;
   found = trial.route;
   try_better_addresses(trial.peer, path, trial.route.kind);
   if (trial.route.kind == Route::Kind::detour)
     start_trial(trial.peer, path, {Route::Kind::call_back});
-  schedule(path, std::clamp(2 * took, config_.pace(), 20 * config_.pace()));
+  schedule(path, std::clamp(2 * delay, config_.pace(), 20 * config_.pace()));
 }
 
 void Pathfinder::note_declined(Rank peer) {
@@ -122,7 +128,9 @@ void Pathfinder::take_step(Rank peer, Path& path) {
   if (search.found) return settle(peer, path, *search.found);
   if (clock_.awake() - search.troubled_at > ticks_of_trouble * config_.pace())
     return settle(peer, path, path.route);
-  schedule(path, ticks_in_a_round * config_.pace() + 2 * detector_.round_trip());
+  // The route in use needs the fewest round trips, so it wins without a head start for them.
+  schedule(path, ticks_in_a_round * config_.pace() +
+                     (search.rounds == 0 ? 0 : 2) * detector_.round_trip());
   search.rounds == 0 ? try_current_routes(peer, path) : try_other_routes(peer, path);
 }
 
@@ -131,7 +139,7 @@ void Pathfinder::try_current_routes(Rank peer, Path& path) {
   if (!path.route.is_direct()) start_trial(peer, path, {});
   ++path.search->rounds;
   // A route that is slow but works must not lose every race, and win again afterwards.
-  path.next_step += std::min(2 * path.trial_took, config_.connect_timeout());
+  path.next_step += std::min(2 * path.trial_delay, config_.connect_timeout());
 }
 
 void Pathfinder::try_other_routes(Rank peer, Path& path) {
@@ -220,7 +228,14 @@ void Pathfinder::try_one_relay(Rank peer, Path& path) {
 }
 
 bool Pathfinder::start_trial(Rank peer, Path& path, const Route& route) {
-  if (!driver_.start_trial({peer, route, path.is_padded})) return false;
+  const bool is_pressing =
+      route == path.route ||
+      (path.search && clock_.awake() - path.search->began > ticks_of_choosing * config_.pace());
+  if (!driver_.start_trial({.peer = peer,
+                            .route = route,
+                            .is_padded = path.is_padded,
+                            .has_a_choice = !is_pressing}))
+    return false;
   if (route.has_one_relay()) path.tried_relays.insert(route.relay.rank);
   return true;
 }
@@ -241,6 +256,7 @@ void Pathfinder::settle(Rank peer, Path& path, Route route) {
   if (has_died) path.relapses = now - path.returned_at < probation ? path.relapses + 1 : 0;
   schedule(path, time_between_direct_trials(path));
   if (route == old) return;
+  path.moved_at = now;
   if (route.is_direct()) path.returned_at = now;
   driver_.change_route(peer, route, has_died && path.relapses == 0);
   // The peer would follow on the cards that heartbeats take.
@@ -271,6 +287,8 @@ void Pathfinder::follow(Rank peer, std::uint64_t relay, bool is_padded) {
       relay < roster_.size() ? detours_.best_to(peer, is_it) : detours_.chain_to(peer);
   if (!route) return;
   path.is_padded = path.is_padded || is_padded;
+  // No trial of its own has shown how long the detour is.
+  path.travel = std::max(path.travel, 7 * detector_.round_trip());
   settle(peer, path, *route);
 }
 

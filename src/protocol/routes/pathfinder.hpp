@@ -24,6 +24,7 @@ class Pathfinder {
     Route route;
     bool is_padded;              ///< It also sends a packet of the largest size each way.
     bool is_for_stripe = false;  ///< It belongs to `Stripes`.
+    bool has_a_choice = false;   ///< As in `Onward`.
   };
 
   class Driver {
@@ -60,7 +61,9 @@ class Pathfinder {
   /// The peer's traffic has moved to `relay`, or to a chain if that is beyond the last rank.
   void follow(Rank peer, std::uint64_t relay, bool is_padded);
   void note_traffic(Rank peer);
-  void note_passed(const Trial& trial, Duration took);
+  /// The path's length explains the `travel` of its time, and the rest is `delay`. Only that is
+  /// waited for again, since on a long path the handshakes leave a session no time to spare.
+  void note_passed(const Trial& trial, Duration travel, Duration delay);
   /// The peer's address has answered a trial with "not now". Unless the trouble is of large
   /// packets, no other route would do better.
   void note_declined(Rank peer);
@@ -96,8 +99,10 @@ class Pathfinder {
     std::set<Rank> tried_relays{};
     Time next_step{};  ///< Of the search, or else the next direct trial.
     Time settled_at = long_ago;
+    Time moved_at = long_ago;     ///< To the route in use.
+    Duration travel{};            ///< Of the last trial that passed.
     Time returned_at = long_ago;  ///< To the direct route.
-    Duration trial_took{};        ///< The last that passed on the route in use.
+    Duration trial_delay{};       ///< Of the last that passed on the route in use.
     unsigned relapses = 0;  ///< How often the direct route has failed again soon after a return.
     bool is_padded = false;
     bool has_traffic = false;  ///< Since the last direct trial.

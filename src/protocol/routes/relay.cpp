@@ -21,6 +21,27 @@ bool Relay::carries(Pair pair) const {
                              [&](const auto& entry) { return entry.second.pair == pair; });
 }
 
+/// Its users see a broken connection, and dial again if they have more to send.
+bool Relay::end_a_turn() {
+  const std::optional<Token> token = first_to_give_way();
+  return token && splices_.erase(*token) > 0;
+}
+
+std::optional<Token> Relay::first_to_give_way() const {
+  std::optional<Token> first;
+  Time earliest = clock_.awake();
+  for (const auto& [token, splice] : splices_) {
+    const Duration round_trip =
+        splice.ends[0].socket->round_trip() + splice.ends[1].socket->round_trip();
+    const Time end = std::min(splice.moved_at + config_.pace() / 2 + 2 * round_trip,
+                              splice.began + 3 * config_.pace() + 8 * round_trip);
+    if (end >= earliest) continue;
+    earliest = end;
+    first = token;
+  }
+  return first;
+}
+
 bool Relay::handle_socket(Token token, bool readable) {
   const auto found = splices_.find(token - token % 2);
   if (found == splices_.end()) return false;

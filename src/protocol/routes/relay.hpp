@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "protocol/base/awake_clock.hpp"
@@ -30,6 +31,9 @@ class Relay {
   /// `callee` may still be connecting. Neither may be watched yet.
   void splice(Pair pair, std::unique_ptr<Socket> caller, std::unique_ptr<Socket> callee);
   [[nodiscard]] bool carries(Pair pair) const;
+  /// Frees the sockets of a splice that is idle or has had its turn. False if there is none.
+  bool end_a_turn();
+  [[nodiscard]] bool can_end_a_turn() const { return first_to_give_way().has_value(); }
   /// False if the token is not one of its own.
   bool handle_socket(Token token, bool readable);
   /// Ends the splices that cannot connect, or whose users have gone without a word.
@@ -51,8 +55,10 @@ class Relay {
     std::array<End, 2> ends;
     Time moved_at;
     Pair pair;
+    Time began = moved_at;
   };
 
+  [[nodiscard]] std::optional<Token> first_to_give_way() const;
   static std::size_t write(End& end, std::span<const std::byte> bytes);
   static bool has_given_up(const End& caller);
   static void watch(End& end, const End& other);

@@ -36,13 +36,14 @@ std::vector<Route> routes_by_other_addresses(const wire::Member& peer, const wir
 }
 
 Handshakes::Way open(const Route& route, const wire::Endpoint& endpoint,
-                     const wire::Greeting& greeting, Dialler dial) {
+                     const wire::Greeting& greeting, Dialler dial, bool has_a_choice) {
   if (route.kind == Route::Kind::direct) return {dial(endpoint)};
   if (route.kind == Route::Kind::other_address) return {dial(route.address)};
   if (route.kind == Route::Kind::call_back) return {{std::make_unique<StandIn>()}};
   wire::Greeting passage = wire::passage_for(greeting, route.relay);
-  passage.address = std::bit_cast<std::uint32_t>(
-      Onward{route.is_chain ? longest_chain : std::uint8_t{0}, route.far_card});
+  passage.address =
+      std::bit_cast<std::uint32_t>(Onward{route.is_chain ? longest_chain : std::uint8_t{0},
+                                          route.far_card, std::uint8_t{has_a_choice}});
   return {dial(route.address), passage};
 }
 

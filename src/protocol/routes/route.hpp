@@ -38,7 +38,8 @@ struct Route {
 struct Onward {
   std::uint8_t relays = 0;  ///< How many more the relay may go through.
   std::uint8_t far_card = 0;
-  std::uint16_t unused = 0;
+  std::uint8_t has_a_choice = 0;  ///< Other relays may have room, so this one is to make none.
+  std::uint8_t unused = 0;
 };
 
 std::vector<Route> routes_by_other_addresses(const wire::Member& peer, const wire::Member& self);
@@ -48,6 +49,6 @@ using Dialler = absl::FunctionRef<Opened(const wire::Endpoint&)>;
 /// Opens the socket on which `greeting` is to reach the peer at `endpoint`. For a call back it is a
 /// stand-in that never connects: the caller asks the peer, and then calls `Handshakes::supply`.
 Handshakes::Way open(const Route& route, const wire::Endpoint& endpoint,
-                     const wire::Greeting& greeting, Dialler dial);
+                     const wire::Greeting& greeting, Dialler dial, bool has_a_choice = false);
 
 }  // namespace landfall::protocol

@@ -34,6 +34,12 @@ std::size_t padding_bytes_for(std::size_t segment_bytes) {
                                     : std::max(2 * segment_bytes, least_padding_bytes);
 }
 
+/// That it takes, if all legs are as long as the first.
+int round_trips_of(const Pathfinder::Trial& trial) {
+  const int end_to_end = trial.is_padded ? 3 : 2;
+  return trial.route.kind == Route::Kind::detour ? 3 + 2 * end_to_end : 1 + end_to_end;
+}
+
 }  // namespace
 
 Router::Router(const Config& config, const AwakeClock& clock, HealthHost& host, SharedState& shared,
@@ -145,8 +151,9 @@ bool Router::start_trial(const Pathfinder::Trial& trial) {
   greeting.session = static_cast<std::uint64_t>(trial.route.kind) +
                      (trial.route.is_chain ? roster_.size() : trial.route.relay.rank);
   greeting.is_retry = trial.is_for_stripe ? 0 : 1;
-  Handshakes::Way way = open(trial.route, roster_[trial.peer].endpoint, greeting,
-                             [this](const wire::Endpoint& at) { return host_.dial_for_data(at); });
+  Handshakes::Way way = open(
+      trial.route, roster_[trial.peer].endpoint, greeting,
+      [this](const wire::Endpoint& at) { return host_.dial_for_data(at); }, trial.has_a_choice);
   // A call back has no socket as yet, so it goes by those of the peer's other trials.
   std::size_t& segment_bytes = segment_bytes_[trial.peer];
   const bool crosses_a_link =
@@ -250,20 +257,25 @@ Verdict Router::judge(const wire::Greeting& greeting) const {
   return greeting.purpose == Purpose::relay ? judge_request_to_relay(greeting) : Verdict::accepted;
 }
 
-/// A pair needs several connections. So a relay that is filling up or closing refuses trials,
-/// which turns new pairs away, and goes on serving those that it has.
+/// A pair needs several connections. So a relay that is filling up turns new pairs away, as long as
+/// they have a choice. After that, its connections take turns.
 Verdict Router::judge_request_to_relay(const wire::Greeting& greeting) const {
   if (!callee_of(greeting)) return Verdict::wrong_peer;
   const bool is_for_trial = greeting.is_retry != 0;
   if (is_for_trial && roster_.has_left(config_.rank)) return Verdict::left;
-  const std::size_t needed =
-      is_for_trial && !relay_.carries(pair_of(greeting))
-          ? std::clamp(config_.max_relayed_sockets, fewest_for_a_pair, sockets_for_a_pair)
-          : 2;
-  // The Engine gives back its own connections as relayed ones take their place.
-  const bool has_room = relayed_sockets() + needed <= config_.max_relayed_sockets &&
-                        data_sockets_.used() + 2 <= config_.sockets.data_for_callers();
-  return has_room ? Verdict::accepted : Verdict::busy;
+  if (std::bit_cast<Onward>(greeting.address).has_a_choice == 0 ||
+      relay_.carries(pair_of(greeting)))
+    return has_room_to_relay(2) || relay_.can_end_a_turn() ? Verdict::accepted : Verdict::busy;
+  return has_room_to_relay(
+             std::clamp(config_.max_relayed_sockets, fewest_for_a_pair, sockets_for_a_pair))
+             ? Verdict::accepted
+             : Verdict::busy;
+}
+
+/// The Engine gives back its own connections as relayed ones take their place.
+bool Router::has_room_to_relay(std::size_t sockets) const {
+  return relayed_sockets() + sockets <= config_.max_relayed_sockets &&
+         data_sockets_.used() + 2 <= config_.sockets.data_for_callers();
 }
 
 std::optional<wire::Endpoint> Router::callee_of(const wire::Greeting& request) const {
@@ -285,6 +297,7 @@ void Router::handle_greeted(Greeted greeted) {
 
 /// The caller names no address, so a relay can be made to dial nothing outside its job.
 void Router::put_through(Greeted greeted) {
+  if (!has_room_to_relay(2) && !relay_.end_a_turn()) return;
   std::unique_ptr<Socket> caller = greeted.connection.release();
   caller->ticket = data_sockets_.take(config_.sockets.data_for_callers());
   SocketBudget::Ticket ticket = data_sockets_.take(config_.sockets.data_for_callers());
@@ -344,9 +357,11 @@ void Router::finish_trial(std::map<Token, OwnTrial>::iterator own) {
   if (moved.bytes == 0 && moved.error == 0) return;
   const Pathfinder::Trial ended = trial;
   const Duration took = clock_.awake() - began;
+  const Duration travel = std::min(took, round_trips_of(trial) * connection->socket().round_trip());
   trials_.erase(own);
   if (moved.bytes == 0) return;
-  ended.is_for_stripe ? stripes_.note_passed(ended) : pathfinder_.note_passed(ended, took);
+  ended.is_for_stripe ? stripes_.note_passed(ended)
+                      : pathfinder_.note_passed(ended, travel, took - travel);
 }
 
 /// The two ends now swap roles. The asker's token says which of its loops wanted the connection.

@@ -98,6 +98,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   [[nodiscard]] wire::Verdict judge_request_to_relay(const wire::Greeting& greeting) const;
   /// What a request to relay names. The number after the last rank stands for the keeper.
   [[nodiscard]] std::optional<wire::Endpoint> callee_of(const wire::Greeting& request) const;
+  [[nodiscard]] bool has_room_to_relay(std::size_t sockets) const;
   void put_through(Greeted greeted);
   void join_chain(Greeted greeted);
   void drop_stranded_callers();

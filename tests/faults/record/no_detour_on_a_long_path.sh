@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Four hosts, with a round trip of 0.4 s between any two (2 s is allowed). The link between ranks 0 and 1 dies, and both still reach
 # ranks 2 and 3. A record must get through. The control has the same dead link, with a round trip of 2 ms.
-# Known issue: a dead link, with a round trip of .*s: after .*s, send to rank
 source "$(dirname "$0")/lib.sh"
 lab <<'END'
 trip = .002 if CONTROL else setting('ROUND_TRIP', .4)

@@ -1,8 +1,5 @@
 #include "tests/sim/scenario/cluster.hpp"
 
-#include "protocol/health/socket_shares.hpp"
-#include "protocol/routes/router.hpp"
-
 namespace landfall::sim {
 namespace {
 
@@ -37,9 +34,7 @@ Cluster::Cluster(World& world, Rank size, protocol::Config config, Habits habits
   world_.max_events = std::max<std::uint64_t>(world_.max_events, 4000ULL * size * size);
   stage_.history.max_revoked_channels = config_.max_revoked_channels;
   stage_.history.shows_progress = world.physics.bytes_per_second >= 100'000;
-  stage_.history.has_relays =
-      protocol::divide_sockets(config_, job_.roster()).max_relayed_sockets >=
-      protocol::Router::fewest_for_a_pair;
+  stage_.history.has_relays = config_.max_relayed_sockets > 0;
   for (Rank rank = 0; rank < size; ++rank) {
     Life& life = add_life(rank);
     Station& station = stage_.network.add_station(rank, life.name());

@@ -135,7 +135,7 @@ TEST(Calls, ThatFailLeaveNeitherEndWaitingWhileOnlyRecordsPass) {
 
 /// Each call stays open at the sender, which has few sockets, and says so when they are used up.
 TEST(Calls, ThatBreakOnlyAtTheCallerDoNotPassForABusySender) {
-  Script script({.size = 9, .config = {.max_sockets = 24}});
+  Script script({.size = 9, .config = {.max_sockets = 24, .max_relayed_sockets = 0}});
   for (const Rank peer : ranks(1, 9)) script.transfer(0, peer);
   script.run_for(1s);
   script.harm_calls(1, 0, {Kind::forget, 1}, 20s);

@@ -479,7 +479,7 @@ TEST(DeepQueues, LoseNobodyInALargeJob) {
 TEST(Firewalls, ThatLimitCallsToARankWithFewSocketsLoseNobodyWhoWaitsForIt) {
   for (const bool waits_too : {false, true}) {
     constexpr Rank size = 130;
-    Script script({.size = size, .config = {.max_sockets = 24}});
+    Script script({.size = size, .config = {.max_sockets = 24, .max_relayed_sockets = 0}});
     for (const Rank rank : ranks(1, size)) script.await(rank, 0);
     if (waits_too) script.await(0, Sources::any());
     script.run_for(3s);

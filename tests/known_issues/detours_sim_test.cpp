@@ -1,0 +1,50 @@
+// Detours that exist, and that the simulator shows to be found too late.
+
+#include "tests/known_issues/known_issue.hpp"
+#include "tests/sim/scripts/script.hpp"
+
+namespace landfall::sim {
+namespace {
+
+using test::KnownIssue;
+
+constexpr const char* a_loss = "healthy_pair|had a detour|[0-9] lost [0-9]+ at";
+constexpr Duration for_good = 100s;
+
+TEST(Detour, IsFoundWithARoundTripOfOverASecond) {
+  const KnownIssue issue(a_loss);
+  Script script({.size = 4, .physics = {.latency = 750ms}, .warm_up = 10s});
+  for (const Rank rank : ranks(0, 4)) script.scale_deadlines(rank, 60s);
+  script.cut_both_ways(0, 1, for_good);
+  script.run_until_done(script.transfer(0, 1).send);
+  script.run_for(1s);
+  EXPECT_THAT(script.losses(), IsEmpty());
+}
+
+/// Four ranks lose their links to four others, so 16 busy pairs share four relays.
+TEST(Detour, IsFoundByManyPairsAtOnceWithFewSockets) {
+  constexpr Rank size = 12;
+  const KnownIssue issue(a_loss, KnownIssue::Shows::rarely);
+  for (const std::uint32_t sockets : {22, 26, 32, 40}) {
+    for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+      SCOPED_TRACE(fmt::format("{} sockets, seed {}", sockets, seed));
+      Script script(
+          {.size = size, .config = {.eager_bytes = 500, .max_sockets = sockets}, .seed = seed});
+      for (const Rank one : ranks(0, 4)) {
+        for (const Rank other : ranks(4, 8)) script.cut_both_ways(one, other, for_good);
+      }
+      for (Rank round = 0; round < 30; ++round) {
+        for (const Rank from : ranks(0, size)) {
+          for (const Rank to : ranks(0, size))
+            script.transfer(from, to, (round + from + to) % 4 == 0 ? 2000 : 8);
+        }
+        script.run_for(500ms);
+      }
+      script.run_for(outage);
+      EXPECT_THAT(script.losses(), IsEmpty());
+    }
+  }
+}
+
+}  // namespace
+}  // namespace landfall::sim
