@@ -53,8 +53,9 @@ void Pathfinder::note_passed(const Trial& trial, Duration travel, Duration delay
   Path& path = paths_[trial.peer];
   path.travel = travel;
   if (path.is_padded && !trial.is_padded) return;
-  // The trouble may be of large packets only.
-  if (path.search && !path.is_padded && trial.route == path.route) {
+  // The trouble may be of large packets only. A slow answer explains it as well, and a slow peer
+  // must not get further calls from the whole job.
+  if (path.search && !path.is_padded && trial.route == path.route && delay < config_.pace()) {
     driver_.end_trials(trial.peer, false);
     path.is_padded = true;
     path.trial_delay = delay;
@@ -80,6 +81,7 @@ void Pathfinder::note_passed(const Trial& trial, Duration travel, Duration delay
   // The peer may just have woken, or a cut of all its links have healed.
   if (!start_trial(trial.peer, path, {})) return;
   found = trial.route;
+  if (!trial.is_padded) path.search->grace = std::min(travel + delay, config_.longest_hiccup());
   try_better_addresses(trial.peer, path, trial.route.kind);
   if (trial.route.kind == Route::Kind::detour)
     start_trial(trial.peer, path, {Route::Kind::call_back});
@@ -124,13 +126,16 @@ void Pathfinder::take_step(Rank peer, Path& path) {
     if (path.route.is_chain) try_one_relay(peer, path);
     return schedule(path, time_between_direct_trials(path));
   }
-  const Search& search = *path.search;
+  Search& search = *path.search;
+  if (search.grace > Duration::zero() && driver_.is_in_line_at(peer))
+    return schedule(path, std::exchange(search.grace, {}));
   if (search.found) return settle(peer, path, *search.found);
   if (clock_.awake() - search.troubled_at > ticks_of_trouble * config_.pace())
     return settle(peer, path, path.route);
-  // The route in use needs the fewest round trips, so it wins without a head start for them.
-  schedule(path, ticks_in_a_round * config_.pace() +
-                     (search.rounds == 0 ? 0 : 2) * detector_.round_trip());
+  // The route in use needs the fewest round trips, so it wins without a head start for them. Behind
+  // a deep queue, though, early trials would only take the sockets that callers need.
+  const bool hurries = search.rounds == 0 && detector_.round_trip() < 9 * config_.tick();
+  schedule(path, ticks_in_a_round * config_.pace() + (hurries ? 0 : 2) * detector_.round_trip());
   search.rounds == 0 ? try_current_routes(peer, path) : try_other_routes(peer, path);
 }
 
@@ -149,6 +154,8 @@ void Pathfinder::try_other_routes(Rank peer, Path& path) {
   if (detector_.is_suspected(peer) || (search.rounds > 1 && !has_run_since)) return;
   // Among busy hosts every dial is slow, and each search would make that worse.
   if (driver_.may_be_busy(peer)) return;
+  // Every route ends in the peer's queue of callers, and more trials would only lengthen that.
+  if (driver_.is_in_line_at(peer)) path.next_step += 3 * config_.redial_after();
   if (search.rounds++ % 2 == 1 && search.untried.empty()) {
     search.untried = routes_to(peer, search);
     path.tried_relays.clear();

@@ -33,6 +33,8 @@ class Pathfinder {
     virtual bool start_trial(const Trial& trial) = 0;
     /// Whether the peer's host has taken a direct trial, and may only be slow to answer it.
     [[nodiscard]] virtual bool may_be_busy(Rank peer) const = 0;
+    /// Whether it has taken one that has had no challenge, however long ago.
+    [[nodiscard]] virtual bool is_in_line_at(Rank peer) const = 0;
     /// Those that are not direct, or all. Those for stripes go on.
     virtual void end_trials(Rank peer, bool keeps_direct) = 0;
     /// It `is_news` unless this link was reported as dead not long ago.
@@ -91,6 +93,7 @@ class Pathfinder {
     std::deque<Plan> untried{};
     unsigned rows = 0;             ///< Of relays that have been planned. Each takes other cards.
     std::optional<Route> found{};  ///< It is taken at the next step.
+    Duration grace{};  ///< How much longer a direct trial gets, if it has connected by then.
   };
 
   struct Path {

@@ -177,6 +177,13 @@ bool Router::may_be_busy(Rank peer) const {
   }) > 0;
 }
 
+bool Router::is_in_line_at(Rank peer) const {
+  return handshakes_.count([&](const Handshakes::Attempt& attempt) {
+    return attempt.rank == peer && is_connected_direct_trial(attempt) &&
+           attempt.stage == wire::Handshake::Stage::challenge;
+  }) > 0;
+}
+
 bool Router::is_connected_direct_trial(const Handshakes::Attempt& attempt) const {
   const auto own = trials_.find(attempt.token);
   return attempt.is_connected && own != trials_.end() && own->second.trial.route.is_direct();

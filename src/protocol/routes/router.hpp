@@ -83,6 +83,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   // Pathfinder::Driver.
   bool start_trial(const Pathfinder::Trial& trial) override;
   [[nodiscard]] bool may_be_busy(Rank peer) const override;
+  [[nodiscard]] bool is_in_line_at(Rank peer) const override;
   void end_trials(Rank peer, bool keeps_direct) override;
   void tell_of_detour(Rank peer, Rank relay, bool is_padded) override {
     listener_.tell_of_detour(peer, relay, is_padded);
