@@ -72,14 +72,13 @@ Entry Arbiter::entry_for_job(Entry::Kind kind, std::uint64_t number) const {
 
 /// If most ranks were silent, the keeper itself was probably cut off. The first to get through
 /// again is then only the quickest: the others are still in calls that will time out. Each rank
-/// counts once between entries, so that one on a bad link cannot put a retirement off for good.
+/// counts once until half are heard, so that one on a bad link cannot put a retirement off for
+/// good.
 void Arbiter::note_return(Rank rank, Clock::time_point now) {
   const Reporter* const reporter = reporter_of(rank);
   const Clock::duration period = idle_report_period(job_.size());
   if (reporter == nullptr || is_heard(rank, now - period) || hears_half(now - period)) return;
-  const std::uint64_t length = job_.transcript().length();
-  if (std::exchange(returned_at_length_[rank], length) != length)
-    awaits_returns_until_ = now + longest_silence(job_.size());
+  if (returned_.insert(rank).second) awaits_returns_until_ = now + longest_silence(job_.size());
 }
 
 void Arbiter::take(const wire::Member& sender, wire::ViewReport report, Clock::time_point now) {
@@ -105,6 +104,7 @@ std::optional<Entry> Arbiter::decide(Clock::time_point now, Clock::duration repl
   if (auto entry = commit()) return entry;
   if (auto entry = retire_the_crashed()) return entry;
   is_stuck_ = false;
+  if (!returned_.empty() && hears_half(now)) returned_.clear();
   if (now >= awaits_returns_until_) {
     if (auto entry = retire_for_gaps(now)) return entry;
     if (auto entry = retire_the_unheard(now)) return entry;

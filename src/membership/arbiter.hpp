@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "membership/job.hpp"
@@ -103,7 +104,7 @@ class Arbiter {
   bool is_stuck_ = false;
   std::uint64_t ended_view_ = 0;
   std::vector<Reporter> reporters_{job_.size()};
-  std::map<Rank, std::uint64_t> returned_at_length_;
+  std::set<Rank> returned_;
   Clock::time_point awaits_returns_until_{};
   std::map<Rank, Vacancy> vacancies_;
   std::vector<wire::Member> crashed_;

@@ -92,7 +92,8 @@ void Desk::answer_rank(const wire::Greeting& greeting, wire::Letter& answer,
       delivery = {greeting.session, now + time_for_a_delivery};
       return;
     }
-  } else if (const Seat* const seat = seat_for(greeting)) {
+  } else if (Seat* const seat = seat_for(greeting)) {
+    seat->mandate.note_told(greeting.sender);
     const Job& job = seat->arbiter.job();
     if (seat->arbiter.is_view_over()) answer.greeting.session = job.view().number;
     wire::KeepersWord word = seat->mandate.word();

@@ -111,9 +111,15 @@ void Mandate::renew_anchors() {
   if (anchored_at_ != job_.changes() &&
       std::ranges::any_of(anchors_, std::bind_front(&Mandate::knows_the_holders, this)))
     choose_anchors();
-  if (!are_anchors_dead()) return;
-  anchors_ = std::exchange(spared_, {});
-  spared_host_ = {};
+  // A replacement that is still in `join` has not been told that any host is spared.
+  const auto could_leave_them_behind = [this](const wire::Member& anchor) {
+    return !is_dead(anchor) &&
+           (anchor.generation == 0 || job_.is_in_view(anchor) || told_.contains(anchor.life));
+  };
+  if (!spared_.empty() && std::ranges::none_of(anchors_, could_leave_them_behind)) {
+    std::ranges::copy(std::exchange(spared_, {}), std::back_inserter(anchors_));
+    spared_host_ = {};
+  }
   if (are_anchors_dead()) choose_anchors();
 }
 

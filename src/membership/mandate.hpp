@@ -40,6 +40,8 @@ class Mandate {
   /// pledge to this keeper. Nothing else may be acted on.
   bool take(const wire::Member& sender, std::uint64_t length, const wire::ViewReport& report,
             Clock::time_point now);
+  /// It is about to get this keeper's `word`.
+  void note_told(const wire::Member& process) { told_.insert(process.life); }
   void note_lost_entries() { has_had_a_keeper_ = true; }
   /// The process has crashed or closed, and this keeper was the last to which it reported.
   void note_end(const wire::Member& process) { ended_.insert(process.life); }
@@ -116,7 +118,8 @@ class Mandate {
   bool was_unkept_ = false;  ///< At the last entry that was offered.
   // By life.
   std::map<std::uint64_t, Pledge> pledges_;
-  std::set<std::uint64_t> ended_, declared_dead_, answered_, refused_, succeeded_on_its_host_;
+  std::set<std::uint64_t> told_, ended_, declared_dead_, answered_, refused_,
+      succeeded_on_its_host_;
 };
 
 }  // namespace landfall::membership

@@ -116,8 +116,7 @@ std::optional<wire::ViewReport> ViewAgent::Reporter::take_stock() {
   core_.command([&agent = agent_, stock, draft = std::move(draft), places = places_,
                  is_asking = may_regroup_](Engine& engine) mutable {
     const protocol::CauseRef& end_cause = engine.sessions().end_cause();
-    if (places && draft.uses_views && !end_cause)
-      engine.views().take_stock(*places, is_asking, draft);
+    if (places && !end_cause) engine.views().take_stock(*places, is_asking, draft);
     std::vector<wire::Member> relays = relays_to_keeper(engine).members;
     const std::scoped_lock lock(agent.mutex_);
     *stock = {std::move(draft), end_cause, std::move(relays)};

@@ -91,15 +91,16 @@ void Views::take_stock(std::span<const wire::Member> holders, bool is_asking,
                        wire::ViewReport& report) {
   // First, so that no fresh session can carry a message of a view that has lost others.
   if (is_asking) end("it has asked for the next view");
-  report.is_over = is_over_ && report.view == number_;
+  report.is_over = are_used() && is_over_ && report.view == number_;
   report.peer_timeout_ms = static_cast<std::uint32_t>(context_.config.peer_timeout / 1ms);
-  // A commit waits for every member that has not closed.
-  for (const wire::Member& holder : report.commit && !is_asking ? holders : holders.first(0)) {
+  // A commit waits for every member that has not closed, and so does a new keeper.
+  const bool names_the_closed = !are_used() || (report.commit && !is_asking);
+  for (const wire::Member& holder : names_the_closed ? holders : holders.first(0)) {
     const Peer& peer = context_.peer(holder.rank);
     if (!holder.is_vacancy() && peer.member.life == holder.life && peer.has_left)
       report.closed.push_back(holder.rank);
   }
-  if (!is_over_) return;
+  if (!are_used() || !is_over_) return;
   report.is_ready = is_asking && !has_operations();
   for (const wire::Member& holder : holders) {
     if (holder.is_vacancy()) continue;

@@ -65,7 +65,8 @@ for view in list(views):
     if any(made_in < int(view[0]) and number > int(view[2].replace("none", "0")) for made_in, number, _ in commits):
         bug(f"view {view} lacks a commit")
 if not has_gone_on:
-    job.landfall(hosts[0], "retire", "--ranks", "0")
+    if not any(each.answers.get("joined", "").startswith("ok") for each in ranks):
+        holds("every rank was killed or retired, so the job has ended")
     bug(f"no commit once all was healed: {views[-1]} {[(each.answers.get('joined', '-')[:9], each.lines[-1:] and each.lines[-1][:60]) for each in ranks]}")
 holds(f"{views[-1][0]} views and {len(commits)} commits")
 END
