@@ -13,4 +13,8 @@ A keeper that hears only ranks with another log starts afresh.
 **Test.** `two_keepers_at_random.sh`, `Keepers.AreObsoleteOnlyOnceAllTheirCallersHaveAnotherLog`.
 The second cause has no test of its own.
 
+**Runs.** 70 of 72 seeds went on, and none split or lost a commit. Seed 21 killed every rank. In seed
+68, with 40 s of faults, a rank died while the job moved between two keepers that were cut off in
+turn. By its faults that is the second row of the table in docs/keeper.md, which needs `--dead`.
+
 **Cost.** None.

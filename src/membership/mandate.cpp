@@ -22,7 +22,7 @@ bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire:
                    Clock::time_point now) {
   // A replacement may have met a keeper that the founders have never needed.
   const bool knows_another = report.keeper != identity_ && report.term > 0;
-  has_had_a_keeper_ |= report.uses_views ? knows_another : sender.generation == 0;
+  has_had_a_keeper_ |= knows_another && (report.uses_views || sender.generation == 0);
   if (report.keeper != identity_ && report.term >= term_) {
     // That keeper may have taken over, so this one must win the ranks anew.
     term_ = report.term + 1;
