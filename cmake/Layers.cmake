@@ -24,6 +24,7 @@ function(landfall_layer name)
 
   add_library(landfall_${name} OBJECT ${files} ${checked})
   target_include_directories(landfall_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include .)
+  target_compile_definitions(landfall_${name} PRIVATE LANDFALL_IS_BEING_BUILT)
   target_link_libraries(landfall_${name} PUBLIC ${ARGN})
   set_target_properties(landfall_${name} PROPERTIES
     LANDFALL_LAYERS "${name};${beneath}"

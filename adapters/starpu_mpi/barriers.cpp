@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <thread>
 
 #include "landfall/block_on.hpp"
 #include "mpi_progress.hpp"
@@ -10,22 +11,38 @@
 namespace landfall::starpu_mpi {
 
 void Barriers::meet(const std::vector<int>& members) {
-  wait_for([&](Callback then) { collectives_of(members).barrier(std::move(then)); });
+  wait_for(members, [&](Callback then) { collectives_of(members).barrier(std::move(then)); });
 }
 
 // A message may wake a member that has settled, whose callback may send the next. So rounds go on
 // until nothing is pending, or until nothing has changed anywhere between two of them.
 void Barriers::settle(const std::vector<int>& members) {
   std::optional<std::uint64_t> changes_before;
-  std::array<std::int64_t, 2> pending_and_changed{};
+  enum : std::uint8_t { pending, changed, over_budget };
+  std::array<std::int64_t, 3> sums{};
   do {
+    const bool awaits_budget = sums[over_budget] > 0 && sums[changed] == 0;
     const Transfers::Counts counts = transfers_.settle();
-    pending_and_changed = {counts.pending, changes_before != counts.changes ? 1 : 0};
+    sums = {counts.pending, changes_before != counts.changes ? 1 : 0, counts.over_budget};
     changes_before = counts.changes;
-    wait_for([&](Callback then) {
-      collectives_of(members).allreduce(pending_and_changed, Reduce::sum, std::move(then));
+    wait_for(members, [&](Callback then) {
+      // Inside the wait, so that `Deadlocks` finds this rank stuck and raises the budget.
+      if (awaits_budget) std::this_thread::sleep_for(std::chrono::milliseconds(50));
+      collectives_of(members).allreduce(sums, Reduce::sum, std::move(then));
     });
-  } while (pending_and_changed[0] > 0 && pending_and_changed[1] > 0);
+  } while ((sums[pending] > 0 && sums[changed] > 0) || sums[over_budget] > 0);
+}
+
+bool Barriers::are_pending() {
+  const std::lock_guard lock(mutex_);
+  return !pending_.empty();
+}
+
+std::vector<Rank> Barriers::awaited_members() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Rank> ranks;
+  for (const auto* members : pending_) ranks.insert(ranks.end(), members->begin(), members->end());
+  return ranks;
 }
 
 Collectives& Barriers::collectives_of(const std::vector<int>& members) {
@@ -41,11 +58,14 @@ Collectives& Barriers::collectives_of(const std::vector<int>& members) {
   return group->second.collectives;
 }
 
-void Barriers::wait_for(Function<void(Callback)> post) {
+void Barriers::wait_for(const std::vector<int>& members, Function<void(Callback)> post) {
   const ProgramWaits waits;
-  ++pending_;
+  std::unique_lock lock(mutex_);
+  const auto entry = pending_.insert(pending_.end(), &members);
+  lock.unlock();
   check(block_on(std::move(post)));
-  --pending_;
+  lock.lock();
+  pending_.erase(entry);
 }
 
 }  // namespace landfall::starpu_mpi

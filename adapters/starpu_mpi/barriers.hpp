@@ -1,7 +1,7 @@
 #pragma once
 
-#include <atomic>
 #include <future>
+#include <list>
 #include <map>
 #include <mutex>
 #include <vector>
@@ -21,8 +21,11 @@ class Barriers {
 
   void meet(const std::vector<int>& members);
   /// Returns once no member has a task left, nor a transfer that could end if they all waited here.
+  /// That includes a send that needs a larger early budget, since the program may reuse its memory.
   void settle(const std::vector<int>& members);
-  [[nodiscard]] bool are_pending() const { return pending_ > 0; }
+  bool are_pending();
+  /// The members of those that are pending.
+  std::vector<Rank> awaited_members();
 
  private:
   struct Group {
@@ -31,13 +34,13 @@ class Barriers {
   };
 
   Collectives& collectives_of(const std::vector<int>& members);
-  void wait_for(Function<void(Callback)> post);
+  void wait_for(const std::vector<int>& members, Function<void(Callback)> post);
 
   Transfers& transfers_;
   const std::shared_future<Node>& node_;
   std::mutex mutex_;
   std::map<ChannelId, Group> groups_;
-  std::atomic<int> pending_{0};
+  std::list<const std::vector<int>*> pending_;
 };
 
 }  // namespace landfall::starpu_mpi

@@ -1,6 +1,5 @@
 #include "deadlocks.hpp"
 
-#include <numeric>
 #include <set>
 
 #include "landfall/block_on.hpp"
@@ -62,10 +61,10 @@ std::uint64_t Deadlocks::idle_at() {
 
 std::vector<Rank> Deadlocks::awaited() {
   if (const std::uint64_t since = stuck_at_; since == never || idle_at() != since) return {};
-  if (!barriers_.are_pending()) return transfers_.awaited_peers();
-  std::vector<Rank> everyone(channel_->size());
-  std::iota(everyone.begin(), everyone.end(), 0);
-  return everyone;
+  std::set<Rank> ranks;
+  for (const auto& some : {transfers_.awaited_peers(), barriers_.awaited_members()})
+    ranks.insert(some.begin(), some.end());
+  return {ranks.begin(), ranks.end()};
 }
 
 }  // namespace landfall::starpu_mpi

@@ -15,7 +15,7 @@ namespace landfall::starpu_mpi {
 /// this rank is stuck, and so is every rank that it waits for, directly or through others.
 class Deadlocks {
  public:
-  Deadlocks(Transfers& transfers, Receiver& receiver, const Barriers& barriers)
+  Deadlocks(Transfers& transfers, Receiver& receiver, Barriers& barriers)
       : transfers_(transfers), receiver_(receiver), barriers_(barriers) {}
 
   /// Answers other ranks' questions from now on.
@@ -34,7 +34,7 @@ class Deadlocks {
 
   Transfers& transfers_;
   Receiver& receiver_;
-  const Barriers& barriers_;
+  Barriers& barriers_;
   std::optional<Channel> channel_;
   std::uint64_t last_idle_at_ = never;
   std::atomic<std::uint64_t> stuck_at_{never};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <thread>
 
 #include "bootstrap/environment.hpp"
@@ -11,13 +12,20 @@ namespace landfall::starpu_mpi {
 namespace {
 
 /// One size for all, since a second collective would come among the program's own.
-using Padded = std::array<char, 2048>;
+struct Padded {
+  std::array<char, 2048> text;
+  std::array<char, MPI_MAX_PROCESSOR_NAME> host;
+};
+
+std::atomic<std::size_t> neighbours{1};
 
 std::vector<std::string> all_gather(const std::string& mine, MPI_Comm job, Rank size,
                                     const std::function<void()>& on_started) {
   Padded padded{};
-  if (mine.copy(padded.data(), padded.size()) < mine.size())
+  if (mine.copy(padded.text.data(), padded.text.size()) < mine.size())
     fail("this host has too many addresses. Choose one with LANDFALL_INTERFACE");
+  int length = 0;
+  MPI_Get_processor_name(padded.host.data(), &length);
   std::vector<Padded> gathered(size);
   MPI_Request request = MPI_REQUEST_NULL;
   int result = MPI_Iallgather(&padded, sizeof(Padded), MPI_CHAR, gathered.data(), sizeof(Padded),
@@ -28,13 +36,17 @@ std::vector<std::string> all_gather(const std::string& mine, MPI_Comm job, Rank 
     result = MPI_Test(&request, &is_done, MPI_STATUS_IGNORE);
   }
   if (result != MPI_SUCCESS) fail("the ranks could not exchange addresses: MPI error {}", result);
+  neighbours = std::ranges::count(gathered, padded.host, &Padded::host);
   std::vector<std::string> all;
   all.reserve(size);
-  for (const Padded& text : gathered) all.emplace_back(text.begin(), std::ranges::find(text, '\0'));
+  for (const auto& [text, host] : gathered)
+    all.emplace_back(text.begin(), std::ranges::find(text, '\0'));
   return all;
 }
 
 }  // namespace
+
+std::size_t ranks_on_this_host() { return neighbours; }
 
 Options options_for(Rank rank, Rank size) {
   Options options = bootstrap::read_environment({}, /*has_place=*/true);

@@ -15,4 +15,7 @@ Options options_for(Rank rank, Rank size);
 /// calls `on_started`, and then needs `job` no more.
 Options options_for(MPI_Comm job, const std::function<void()>& on_started);
 
+/// It counts this one, and is 1 until the ranks have joined.
+std::size_t ranks_on_this_host();
+
 }  // namespace landfall::starpu_mpi

@@ -19,12 +19,18 @@ struct Name {
   std::uint64_t children = 0;
 };
 
+/// How many of the calls below this thread is in. A profiler's `MPI_` call leads to our `PMPI_`
+/// one, and the two must count once.
+thread_local int depth = 0;
+
 /// MPI copies it in each of its ways to duplicate a communicator, which names the duplicate.
 int attribute() {
   static const int key = [] {
     const auto copy = [](MPI_Comm, int, void*, void* parent, void* child, int* is_copied) {
-      *static_cast<Name**>(child) = new Name{static_cast<Name*>(parent)->next_child()};
-      *is_copied = 1;
+      // Open MPI also copies it in `MPI_Comm_create_group`, which only some members call.
+      *is_copied = depth == 0 ? 1 : 0;
+      if (depth == 0)
+        *static_cast<Name**>(child) = new Name{static_cast<Name*>(parent)->next_child()};
       return MPI_SUCCESS;
     };
     const auto free = [](MPI_Comm, int, void* name, void*) {
@@ -72,9 +78,6 @@ void name_by_members(MPI_Comm parent, int tag, MPI_Comm child) {
   const std::lock_guard lock(mutex);
   name_if_nameless(child, hash + ++counts[hash]);
 }
-
-/// A profiler's `MPI_` call leads to our `PMPI_` one, and the two must count once.
-thread_local int depth = 0;
 
 int make_and_name(const auto& make, const auto& name) {
   ++depth;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "joining.hpp"
 #include "landfall/adapters/detail/starpu_layout.hpp"
 
 namespace landfall::starpu_mpi {
@@ -90,7 +91,8 @@ bool Receiver::lacks_budget() {
 }
 
 void Receiver::raise_budget() {
-  const std::uint64_t most = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 4;
+  const std::size_t sharers = ranks_on_this_host();
+  const std::uint64_t most = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 4 / sharers;
   const std::lock_guard lock(mutex_);
   if (awaiting_budget_.empty()) return;
   const std::uint64_t needed =
@@ -101,9 +103,9 @@ void Receiver::raise_budget() {
     fail("{}. The program needs a LANDFALL_EARLY_BUDGET of over {} MiB", cause, needed >> 20);
   budget_bytes_ = std::min(2 * needed, most);
   fmt::print(stderr,
-             "landfall-starpu-mpi: {}. It now keeps up to {} KiB. Raise LANDFALL_EARLY_BUDGET to "
-             "avoid this pause\n",
-             cause, budget_bytes_ >> 10);
+             "landfall-starpu-mpi: {}. It now keeps up to {} KiB, and never over 1/{} of the "
+             "host's memory. Raise LANDFALL_EARLY_BUDGET to avoid this pause\n",
+             cause, budget_bytes_ >> 10, 4 * sharers);
   unpark_what_fits();
 }
 

@@ -74,10 +74,10 @@ void Sender::post(std::unique_ptr<Send> send) {
 void Sender::park(std::unique_ptr<Send> send) {
   const Send& kept = *send;
   send->channel = send->request.parking;
-  transfers_.add_resting(kept.request.peer, 1);
+  transfers_.add_resting(kept.request.peer, 1, !kept.is_synchronous);
   auto on_asked = [this, send = std::move(send)](const Completion& done) mutable {
     check(done);
-    transfers_.add_resting(send->request.peer, -1);
+    transfers_.add_resting(send->request.peer, -1, !send->is_synchronous);
     handle_ready(std::move(send));
   };
   offers_->channel(asking_channel(kept.request.parking))

@@ -45,9 +45,10 @@ void Transfers::add_pending(int number) {
   note_a_change();
 }
 
-void Transfers::add_resting(Rank peer, int number) {
+void Transfers::add_resting(Rank peer, int number, bool is_over_budget) {
   const std::lock_guard lock(mutex_);
   counts_.resting += number;
+  if (is_over_budget) counts_.over_budget += number;
   resting_by_peer_[peer] += number;
   note_a_change();
 }

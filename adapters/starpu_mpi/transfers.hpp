@@ -49,8 +49,9 @@ class Transfers {
  public:
   struct Counts {
     std::int64_t pending = 0;
-    std::int64_t resting = 0;  ///< Those pending ones that only a peer's next step can move.
-    std::int64_t unready = 0;  ///< Those that wait for their handles.
+    std::int64_t resting = 0;      ///< Those pending ones that only a peer's next step can move.
+    std::int64_t unready = 0;      ///< Those that wait for their handles.
+    std::int64_t over_budget = 0;  ///< Resting sends that their receiver has no room for.
     std::uint64_t changes = 0;
   };
 
@@ -61,7 +62,7 @@ class Transfers {
   void finish(starpu_data_handle_t handle, Function<void()> then);
   /// For work without a handle that barriers must wait for.
   void add_pending(int number);
-  void add_resting(Rank peer, int number);
+  void add_resting(Rank peer, int number, bool is_over_budget = false);
   Counts counts();
   /// Those of the transfers that rest.
   std::vector<Rank> awaited_peers();

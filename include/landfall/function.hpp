@@ -9,7 +9,7 @@
 #include <type_traits>
 #include <utility>
 
-#include "landfall/wait_observer.hpp"
+#include "landfall/call_scope.hpp"
 
 namespace landfall {
 
@@ -30,16 +30,12 @@ template <typename Signature>
 inline constexpr bool is_nullable<std::move_only_function<Signature>> = true;
 #endif
 
-/// GCC's OpenMP tasks reach a lambda's captures through the lambda. So on a `TeamQueue`, which
-/// destroys a callback once it has returned, the call lasts until its tasks have ended.
+/// The library's own closures make no tasks. They only lead to the program's.
 template <typename F, typename... Args>
 void call_with_its_tasks(F& callable, Args&&... args) {
-#if defined(_OPENMP) && !defined(__clang__)
-  if (!std::is_empty_v<F> && WaitObserver::is_on_this_thread()) {
-#pragma omp taskgroup
-    callable(std::forward<Args>(args)...);
-    return;
-  }
+#ifndef LANDFALL_IS_BEING_BUILT
+  if constexpr (!std::is_empty_v<F> && !std::is_pointer_v<F>)
+    return CallScope::call([&] { callable(std::forward<Args>(args)...); });
 #endif
   callable(std::forward<Args>(args)...);
 }

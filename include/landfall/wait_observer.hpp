@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+#include <future>
 #include <utility>
 
 namespace landfall {
@@ -17,7 +19,7 @@ class [[gnu::visibility("default")]] WaitObserver {
     WaitObserver* const observer = innermost_;
     if (observer == nullptr) return;
     observer->begin_wait();
-    future.wait();
+    while (future.wait_for(observer->keep_waiting()) != std::future_status::ready) continue;
     observer->end_wait();
   }
 
@@ -27,6 +29,8 @@ class [[gnu::visibility("default")]] WaitObserver {
 
  private:
   virtual void begin_wait() = 0;
+  /// Returns when to call it again.
+  virtual std::chrono::milliseconds keep_waiting() = 0;
   virtual void end_wait() = 0;
 
   static inline thread_local WaitObserver* innermost_ = nullptr;

@@ -5,6 +5,7 @@
 #include <future>
 #include <random>
 
+#include "landfall/ordered_queue.hpp"
 #include "two_ranks.hpp"
 
 namespace landfall::test {
@@ -366,6 +367,28 @@ TEST_P(OpenMpTeam, MoreCallbacksMayWaitThanItHasThreadsAndNoTwoShareANumber) {
     submit(*queue, [finish] { finish({}); });
   });
   EXPECT_EQ(intact, count);
+}
+
+TEST_P(OpenMpTeam, OrderedCallbacksRunAloneAndInOrderWhileTheirTasksWaitForLaterOnes) {
+  constexpr Tag count = 200;
+  OrderedQueue ordered(*queue);
+  std::atomic<Tag> next = 0;
+  const Work wait = [&] {
+    block_on(
+        [&](Callback then) { submit(ordered, [then = std::move(then)]() mutable { then({}); }); });
+  };
+  for (int round = 0; round < 10; ++round) {
+    run([&](const Finish& finish) {
+      for (Tag job = 0; job < count; ++job) {
+        submit(ordered, [&, job] {
+          EXPECT_EQ(next, job);
+          if (job == count / 2) make_a_task([&] { wait(), finish({}); });
+          EXPECT_EQ(next++, job);
+        });
+      }
+    });
+    EXPECT_EQ(next.exchange(0), count);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Threads, OpenMpTeam, testing::Values(1, 2, 4));

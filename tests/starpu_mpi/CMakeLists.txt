@@ -1,11 +1,19 @@
-# A sanitizer's runtime must come first in a process, so it rules out preloading.
-if(NOT TARGET landfall-starpu-mpi OR LANDFALL_SANITIZE)
+# The thread sanitizer cannot see the synchronisation inside Debian's StarPU and Open MPI.
+if(NOT TARGET landfall-starpu-mpi OR LANDFALL_SANITIZE MATCHES "thread|fuzzer")
   return()
+endif()
+
+set(preload $<TARGET_FILE:landfall-starpu-mpi>)
+if(LANDFALL_SANITIZE MATCHES "address" AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  # Its runtime must come first in a process.
+  execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-file-name=libasan.so
+                  OUTPUT_VARIABLE sanitizer OUTPUT_STRIP_TRAILING_WHITESPACE)
+  set(preload ${sanitizer}:${preload})
 endif()
 
 function(starpu_mpi_test name)
   add_test(NAME StarPuMpi.${name}
-           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run $<TARGET_FILE:landfall-starpu-mpi> ${ARGN})
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run ${preload} ${ARGN})
   # The idle workers of its four ranks spin.
   set_tests_properties(StarPuMpi.${name} PROPERTIES LABELS starpu_mpi PROCESSORS 4 TIMEOUT 120)
 endfunction()
@@ -54,9 +62,13 @@ endfunction()
 foreach(case twin_for_each_solve twins_on_different_ranks inter_barrier freed_job outsider
              callback_order barrier_before_send barrier_ends_a_chain parked_behind_a_tile
              packed_sends slow_release no_peer own_mpi own_mpi_serialized start_in_turn no_shutdown
-             without_mpirun more_than_the_budget budget_holds_while_a_rank_works status_has_a_count)
+             without_mpirun budget_holds_while_a_rank_works status_has_a_count)
   starpu_mpi_mixed(${case})
 endforeach()
+starpu_mpi_mixed(more_than_the_budget)
+starpu_mpi_test(ranks_share_the_largest_budget $<TARGET_FILE:starpu_mpi_mixed> more_than_the_budget)
+set_tests_properties(StarPuMpi.ranks_share_the_largest_budget PROPERTIES PROCESSORS 2
+  ENVIRONMENT "RANKS=2;LANDFALL_EARLY_BUDGET=4MiB" PASS_REGULAR_EXPRESSION "never over 1/8 of")
 starpu_mpi_mixed(inter_transfer "an inter-communicator is not supported")
 starpu_mpi_mixed(early_exit "landfall-starpu-mpi: [^\n]*rank 1")
 set_property(TEST StarPuMpi.early_exit APPEND PROPERTY
@@ -64,7 +76,7 @@ set_property(TEST StarPuMpi.early_exit APPEND PROPERTY
 set_property(TEST StarPuMpi.without_mpirun PROPERTY ENVIRONMENT RANKS=none LANDFALL_SPARES=1)
 # The loader sets up the later of two preloaded libraries first.
 add_test(NAME StarPuMpi.early_type COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run
-  $<TARGET_FILE:landfall-starpu-mpi>:$<TARGET_FILE:starpu_mpi_early_type> ${program} swap)
+  ${preload}:$<TARGET_FILE:starpu_mpi_early_type> ${program} swap)
 set_tests_properties(StarPuMpi.early_type PROPERTIES LABELS starpu_mpi PROCESSORS 4 TIMEOUT 120)
 
 # Debian's builds of StarPU's own examples, but for those that do not pass on Open MPI either.

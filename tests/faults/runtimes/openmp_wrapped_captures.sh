@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # A model-made test of captures behind a layer that is built without OpenMP. CONTROL=1 builds it with OpenMP.
-# Known issue: tasks saw their captures
-# Rare: freed memory may keep its contents.
 source "$(dirname "$0")/../adapters/lib.sh"
 flag=-fno-openmp
 control && flag=-fopenmp

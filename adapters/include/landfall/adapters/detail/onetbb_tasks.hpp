@@ -160,7 +160,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     explicit Reminder(ArenaTasks& tasks) : tasks(tasks) {}
 
     void run() noexcept override {
-      landfall::detail::WakeUp().sleep_for(pause);  // A plain sleep would pass for slow work.
+      std::this_thread::sleep_for(pause);
       is_due = false;
       if (tasks.jobs_.size() > 0) tasks.wake_arena();
     }
@@ -387,7 +387,9 @@ class ArenaTasks final : public ReadyQueue, private Job {
   // Two, so that a reminder's pause delays no wake-up.
   std::optional<ThreadPool> relay_threads_{std::in_place, 2, WorkerClass::normal};
   std::shared_ptr<ReadyQueue> relay_ = relay_threads_->shared_state();
-  Watchdog watchdog_{jobs_};
+  Watchdog watchdog_{jobs_,
+                     "every thread of the oneTBB arena is busy or waits. Inside a callback or a "
+                     "node with a priority, wait for a callback only with tbb::task::suspend"};
   std::shared_ptr<ArenaTasks> self_;
   const ArenaTasks* abandoned_before_ = nullptr;
 };

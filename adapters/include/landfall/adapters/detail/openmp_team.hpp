@@ -3,9 +3,12 @@
 // Only a member of a team can give it tasks. So the team's first thread, the dispatcher, sleeps
 // until jobs come and then creates "runner" tasks, each of which runs jobs until none is left.
 //
-// The dispatcher runs overdue jobs itself. Outside a region, or while the team waits, the queue's
-// own threads do: the stand-in, or a spare while that one waits. All these have the thread number
-// 0, by which programs pick their data, so they take turns.
+// The dispatcher runs overdue jobs itself, and after the close it runs tasks. Meanwhile an idle
+// runner, or a member that is in `block_on`, hands out the jobs.
+//
+// Outside a region, or while the whole team is in `block_on`, the queue's own threads run them: the
+// stand-in, or a spare while that one waits. All these have the thread number 0, by which programs
+// pick their data. So no thread with that number runs the program's code without the "turn".
 #pragma once
 
 #include <omp.h>
@@ -15,15 +18,14 @@
 #include <chrono>
 #include <memory>
 #include <mutex>
-#include <set>
 #include <span>
 #include <thread>
 #include <utility>
 #include <vector>
 
 #include "landfall/adapters/detail/busy_time.hpp"
+#include "landfall/adapters/detail/openmp_closures.hpp"
 #include "landfall/adapters/detail/spare_threads.hpp"
-#include "landfall/adapters/detail/thread_states.hpp"
 #include "landfall/adapters/detail/waiting_jobs.hpp"
 #include "landfall/adapters/detail/wake_up.hpp"
 #include "landfall/adapters/detail/watchdog.hpp"
@@ -44,7 +46,8 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     if (jobs_.size() == 0) waiting_for_.begin();
     jobs_.push(std::move(batch));
     call_own_threads();
-    if (is_open_ && (unstarted_ < workers_ || is_overdue_)) dispatcher_.wake();
+    if (is_open_ && (unstarted_ < workers_ || needs_thread_zero())) dispatcher_.wake();
+    if (has_a_deputy_) deputy_.wake();
   }
 
   /// Runners queue behind the program's tasks, so jobs wait whichever kind keeps the team busy.
@@ -70,8 +73,9 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
       throw Exception(ErrorCode::invalid_argument, "this TeamQueue is already running a team");
     }
     must_close_ = false;
+    has_closed_ = false;
     is_overdue_ = false;
-    is_stuck_ = false;
+    unstarted_ = 0;  // A cancel may have dropped one that was made in a wait.
     // The team begins after the callback that is running, unless that one is the caller.
     const bool had_the_turn = turn_holder_ == std::this_thread::get_id();
     if (!had_the_turn) take_the_turn();
@@ -80,20 +84,20 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     jobs_.push(Batch(Job::from(std::move(first))));
     std::unique_lock lock(cores_mutex_);
     const std::vector<unsigned> cores = cores_;
-    members_.clear();
     lock.unlock();
 #pragma omp parallel num_threads(threads)
     {
       const OnCores confined(cores);
-      const Role member(*this, {.is_member = true});
-      enrol();
-      if (omp_get_num_threads() == 1) {
-        work_alone();
-      } else if (omp_get_thread_num() == 0) {
-        workers_ = omp_get_num_threads() - 1;
-        dispatch();
+      const bool is_first = omp_get_thread_num() == 0;
+      if (is_first) {
+        members_ = omp_get_num_threads();
+        workers_ = std::max(members_ - 1, 1U);
+        members_ == 1 ? work_alone() : dispatch();
+        has_closed_ = true;
+        take_the_turn();
       }
-      // The other threads run their tasks here, while they are still confined.
+      const Role member(*this, {.is_member = true, .has_the_turn = is_first});
+      // The threads run their tasks here, while they are still confined.
 #pragma omp barrier
     }
     workers_ = 1;
@@ -106,7 +110,6 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   void close() {
     must_close_ = true;
     dispatcher_.wake();
-    call_own_threads();  // The tasks that are left may wait for callbacks.
   }
 
   /// For the queue's destructor.
@@ -142,29 +145,45 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
    private:
     void begin_wait() override {
       ++team_.waiting_;
-      team_.waiting_members_ += weight();
+      count(1);
       if (kind_.has_the_turn) team_.give_up_the_turn();
-      team_.call_own_threads();
+      team_.dispatcher_.wake();
+    }
+    std::chrono::milliseconds keep_waiting() override {
+      team_.closures_.pass_on_turns();
+      if (!kind_.is_member) {
+        team_.call_own_threads();
+        return Watchdog::patience;
+      }
+      if (team_.needs_own_threads()) {
+        team_.call_own_threads();
+      } else if (team_.has_closed_ && team_.jobs_.size() > 0 && omp_get_level() == level_ &&
+                 team_.unstarted_ < most_unstarted * team_.workers_) {
+        team_.make_a_runner(/*is_in_a_wait=*/true);
+      }
+      return team_.is_dispatching_ ? longest_retry : first_retry;
     }
     void end_wait() override {
-      team_.waiting_members_ -= weight();
+      count(-1);
       if (kind_.has_the_turn) team_.take_the_turn();
       --team_.waiting_;
       if (team_.must_close_) team_.dispatcher_.wake();
     }
 
-    /// No worker gets a job while thread 0 waits, so that one counts for them all.
-    [[nodiscard]] unsigned weight() const {
-      if (!kind_.is_member) return 0;
-      return kind_.has_the_turn ? team_.workers_.load() : 1;
+    void count(int change) {
+      if (!kind_.is_member) return;
+      team_.waiting_members_ += change;
+      if (jobs_on_this_thread_ == 0) team_.waiting_helpers_ += change;
     }
 
     Team& team_;
     Kind kind_;
+    int level_ = omp_get_level();  ///< In a nested region, tasks go to another team.
   };
 
   static constexpr std::chrono::milliseconds first_retry{1};
   static constexpr std::chrono::milliseconds longest_retry{32};
+  static constexpr unsigned most_unstarted = 32;  ///< Runners for each worker, made in a wait.
 
   /// OpenMP does not promise that another thread ever takes a task, and libomp can miss the wake-up
   /// of a thread that is just falling asleep. So while runners stay unstarted, this makes more.
@@ -176,9 +195,11 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
       const std::size_t unstarted = unstarted_;
       for (std::size_t n = unstarted; n < wanted; ++n) make_a_runner();
       if (is_overdue && wanted > 0 && unstarted >= wanted) make_a_runner();
-      if (is_overdue_ && try_for_the_turn() && run_one_with_the_turn()) continue;
+      if (wanted > 0 && needs_thread_zero() && run_one_on_the_dispatcher()) continue;
 
-      if (wanted == 0 && unstarted == 0) {
+      if (closures_.pass_on_turns()) {
+        dispatcher_.sleep_for(first_retry);
+      } else if (wanted == 0 && unstarted == 0) {
         dispatcher_.sleep();
         is_overdue = false;
       } else {
@@ -187,28 +208,73 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
       retry = is_overdue ? std::min(2 * retry, longest_retry) : first_retry;
     }
     is_dispatching_ = false;
-    call_own_threads();
   }
 
-  void make_a_runner() {
+  bool run_one_on_the_dispatcher() {
+    if (!try_for_the_turn()) return false;
+    is_dispatching_ = false;
+    needs_a_deputy_ = true;
+    if (unstarted_ == 0) make_a_runner();
+    // With full queues there may be no runner to become the deputy, and the job may need one.
+    const bool may_run = unstarted_ > 0 || runners_ > 0 || blocked_members() >= workers_;
+    if (!may_run) give_up_the_turn();
+    const bool has_run = may_run && run_one_with_the_turn();
+    needs_a_deputy_ = false;
+    is_dispatching_ = true;
+    deputy_.wake();
+    return has_run;
+  }
+
+  void make_a_runner(bool is_in_a_wait = false) {
+    const int maker = omp_get_thread_num();
     ++unstarted_;
-#pragma omp task priority(omp_get_max_task_priority())
-    {
+#pragma omp task priority(omp_get_max_task_priority()) firstprivate(maker, is_in_a_wait)
+    // A runtime whose queues are full runs a task at once, in the middle of its maker's work.
+    if (omp_get_thread_num() == maker) {
       --unstarted_;
-      // A runtime whose queues are full runs a task at once. If a job held the dispatcher, idle
-      // threads would get no others, so it leaves them for its next try.
-      if (omp_get_thread_num() != 0) {
-        is_overdue_ = false;
-        const bool is_owed = begin_to_owe();
-        while (Job* const job = jobs_.pop()) {
-          // A task for each, so that a job's `taskwait` and `depend` reach only its own tasks.
-#pragma omp task if (false) firstprivate(job)
-          job->run();
-          if (must_close_) break;  // Otherwise a steady stream would keep the region open.
-        }
-        if (is_owed) end_owing();
-      }
+    } else if (is_in_a_wait) {
+      // The program may cancel the group that the wait is in.
+#pragma omp taskgroup
+      run_as_a_runner();
+    } else {
+      run_as_a_runner();
     }
+  }
+
+  void run_as_a_runner() {
+    ++runners_;
+    --unstarted_;
+    is_overdue_ = false;
+    const bool is_owed = begin_to_owe();
+    for (;; ++runners_) {
+      while (Job* const job = next_job()) {
+        run_in_the_team(job);
+        // Otherwise a steady stream would keep the region open.
+        if (must_close_ && waiting_members_ == 0) break;
+      }
+      --runners_;
+      if (!needs_a_deputy_ || has_a_deputy_) break;  // Else the dispatcher may count on this one.
+    }
+    if (is_owed) end_owing();
+  }
+
+  /// While the dispatcher is in a job, one runner waits for the next as its deputy.
+  Job* next_job() {
+    Job* job = jobs_.pop();
+    while (job == nullptr && needs_a_deputy_ && !has_a_deputy_.exchange(true)) {
+      if (jobs_.size() == 0) deputy_.sleep_for(first_retry);
+      closures_.pass_on_turns();
+      has_a_deputy_ = false;
+      job = jobs_.pop();
+    }
+    if (job != nullptr && needs_a_deputy_ && unstarted_ < workers_) make_a_runner();
+    return job;
+  }
+
+  void run_in_the_team(Job* job) {
+    ++jobs_on_this_thread_;
+    closures_.run(job);
+    --jobs_on_this_thread_;
   }
 
   void work_alone() {
@@ -223,10 +289,13 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     const Role alone(*this, {.is_member = true, .has_the_turn = true});
     Job* const job = jobs_.pop();
     if (job == nullptr) return false;
+    if (members_ > 1) {
+      run_in_the_team(job);
+    } else {
       // No other thread would run the job's tasks while this one slept.
 #pragma omp taskgroup
-#pragma omp task if (false) firstprivate(job)
-    job->run();
+      run_in_the_team(job);
+    }
     return true;
   }
 
@@ -258,9 +327,15 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     return must_close_ && owed_ == 0 && waiting_members_ == 0;
   }
 
+  /// Those in `block_on`, and those that are held until such a member's task has ended.
+  [[nodiscard]] unsigned blocked_members() const {
+    return waiting_members_ + std::min(waiting_helpers_.load(), closures_.held_threads());
+  }
+  [[nodiscard]] bool needs_thread_zero() const {
+    return is_overdue_ || blocked_members() >= workers_;
+  }
   [[nodiscard]] bool needs_own_threads() const {
-    const bool is_closing = must_close_ && !is_dispatching_;
-    return !is_open_ || is_stuck_ || waiting_members_ >= (is_closing ? 1 : workers_.load());
+    return !is_open_ || blocked_members() >= members_;
   }
 
   void call_own_threads() {
@@ -277,27 +352,11 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     stand_in_->push(Batch(this));
   }
 
-  void enrol() {
-    const std::lock_guard lock(cores_mutex_);
-    members_.insert(gettid());
-  }
-
-  /// After the close, thread 0 runs tasks without the turn. So nobody stands in for it unless the
-  /// whole team waits.
-  void see_if_stuck(std::chrono::milliseconds waited) {
-    std::unique_lock lock(cores_mutex_);
-    const std::set<pid_t> members = members_;
-    lock.unlock();
-    if (members.size() > 1 && states_.is_due(waited) && states_.all_wait(members)) is_stuck_ = true;
-  }
-
   /// On the watchdog.
   void look() {
     const auto waited = watchdog_.waited();
     if (is_dispatching_ && waited >= Watchdog::patience && !is_overdue_.exchange(true))
       dispatcher_.wake();
-    see_if_stuck(is_open_ && must_close_ && !is_dispatching_ ? waited
-                                                             : std::chrono::milliseconds());
     if (!needs_own_threads()) return;
     const std::lock_guard lock(looking_);
     if (!is_stand_in_busy_ && !is_ending_) return wake_the_stand_in();
@@ -332,16 +391,21 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     return job != nullptr;
   }
 
+  static inline thread_local unsigned jobs_on_this_thread_ = 0;
+
   landfall::detail::WaitingJobs jobs_;
   landfall::detail::BusyTime waiting_for_;
   landfall::detail::WakeUp dispatcher_;
+  Closures closures_{dispatcher_};
   std::atomic<bool> is_open_{false};
   std::atomic<bool> must_close_{false};
+  std::atomic<bool> has_closed_{false};  ///< Only the tasks are left.
+  std::atomic<unsigned> runners_{0};     ///< Those that have started.
+  std::atomic<unsigned> members_{1};
   std::atomic<unsigned> workers_{1};
   std::atomic<unsigned> unstarted_{0};  ///< Runners.
   std::mutex cores_mutex_;
   std::vector<unsigned> cores_;
-  std::set<pid_t> members_;  ///< Under that mutex too.
 
   std::shared_ptr<ReadyQueue> stand_in_;
   std::atomic<bool> is_stand_in_due_{false};
@@ -355,13 +419,17 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   std::atomic<unsigned> owed_{0};     ///< Threads in jobs that began before the close.
   std::atomic<unsigned> waiting_{0};  ///< Threads in `block_on`.
   std::atomic<unsigned> waiting_members_{0};
+  std::atomic<unsigned> waiting_helpers_{0};  ///< Those of them in a task of another thread's job.
   std::atomic<bool> is_dispatching_{false};
   std::atomic<bool> is_overdue_{false};  ///< Until a runner starts again.
-  std::atomic<bool> is_stuck_{false};
-  landfall::detail::ThreadStates states_;
+  std::atomic<bool> needs_a_deputy_{false};
+  std::atomic<bool> has_a_deputy_{false};
+  landfall::detail::WakeUp deputy_;
   std::atomic<bool> is_spare_due_{false};
   landfall::detail::SpareThreads spares_;
-  Watchdog watchdog_{jobs_};
+  Watchdog watchdog_{jobs_,
+                     "every thread of the OpenMP team is busy or waits. Wait for a callback only "
+                     "with block_on, and not through a future or a detached task"};
 };
 
 }  // namespace landfall::openmp::detail

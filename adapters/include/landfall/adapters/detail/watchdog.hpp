@@ -3,6 +3,7 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <cstdio>
 #include <functional>
 #include <optional>
 #include <span>
@@ -21,7 +22,8 @@ class Watchdog {
   /// Jobs are overdue when none has started for this long.
   static constexpr std::chrono::milliseconds patience{1000};
 
-  explicit Watchdog(const WaitingJobs& jobs) : jobs_(jobs) {}
+  /// It prints `cause` the first time that no job has started for long.
+  Watchdog(const WaitingJobs& jobs, const char* cause) : jobs_(jobs), cause_(cause) {}
   ~Watchdog() { stop(); }
 
   /// Calls `look` on each tick while jobs wait.
@@ -50,6 +52,14 @@ class Watchdog {
   }
 
  private:
+  static constexpr std::chrono::seconds warn_after{8};
+
+  void warn_once() {
+    if (cause_ == nullptr) return;
+    std::fprintf(stderr, "landfall: no callback could start for %d s, because %s\n",
+                 static_cast<int>(warn_after.count()), std::exchange(cause_, nullptr));
+  }
+
   void watch(const std::function<void()>& look) {
     while (!must_stop_) {
       const std::uint64_t started = jobs_.popped();
@@ -61,6 +71,7 @@ class Watchdog {
       if (has_jobs && has_slept) {
         waited_ = waited() + tick;
         started_ = started;
+        if (waited() >= warn_after) warn_once();
       }
       is_asleep_ = true;
       if (jobs_.size() == 0 && !must_stop_) wake_up_.sleep();
@@ -69,6 +80,7 @@ class Watchdog {
   }
 
   const WaitingJobs& jobs_;
+  const char* cause_;
   std::atomic<std::chrono::milliseconds> waited_{};
   std::atomic<std::uint64_t> started_{0};  ///< The count of jobs at which `waited_` holds.
   std::atomic<bool> is_asleep_{false};
