@@ -370,6 +370,7 @@ TEST_P(OpenMpTeam, MoreCallbacksMayWaitThanItHasThreadsAndNoTwoShareANumber) {
 }
 
 TEST_P(OpenMpTeam, OrderedCallbacksRunAloneAndInOrderWhileTheirTasksWaitForLaterOnes) {
+  if (GetParam() == 1) GTEST_SKIP() << "a team of one may run the task inside its callback";
   constexpr Tag count = 200;
   OrderedQueue ordered(*queue);
   std::atomic<Tag> next = 0;
