@@ -380,13 +380,15 @@ TEST_P(OpenMpTeam, OrderedCallbacksRunAloneAndInOrderWhileTheirTasksWaitForLater
   };
   for (int round = 0; round < 10; ++round) {
     run([&](const Finish& finish) {
+      Batch all;  // At once, so that the finish comes after the last.
       for (Tag job = 0; job < count; ++job) {
-        submit(ordered, [&, job] {
+        all.push(Job::from([&, job] {
           EXPECT_EQ(next, job);
           if (job == count / 2) make_a_task([&] { wait(), finish({}); });
           EXPECT_EQ(next++, job);
-        });
+        }));
       }
+      ordered.push(std::move(all));
     });
     EXPECT_EQ(next.exchange(0), count);
   }
