@@ -87,19 +87,7 @@ Survey Folder::survey(Errand& errand) const {
   fail(ErrorCode::bad_checkpoint, "another run keeps changing {}", path_.string());
 }
 
-/// Each part says how many there are.
-bool Folder::lacks_a_part(const Entry& entry, Errand& errand) const {
-  const std::string first = path_of(entry, 0);
-  if (!is_there(first)) return true;
-  Label label;
-  error_of([&] { label = read_image(read_file(first, errand), first).label; });
-  for (PartId part = 1; part < label.parts; ++part) {
-    if (!is_there(path_of(entry, part))) return true;
-  }
-  return false;
-}
-
-Entry Folder::newest_of(std::span<const Entry> entries, Errand& errand) const {
+Entry Folder::newest_of(std::span<const Entry> entries) const {
   // In layout 1 a draft had its number from the start. A gap below it shows a lost seal.
   const auto published = std::ranges::find_if(entries, [this](const Entry& entry) {
     return entry.number > 0 && (!has_layout_1(entry) || is_there(path_of(entry, seal_part)));
@@ -109,12 +97,7 @@ Entry Folder::newest_of(std::span<const Entry> entries, Errand& errand) const {
   for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
     if (entry->number == reached + 1) ++reached;
   }
-  for (const Entry& entry : entries) {
-    if (entry.number <= reached) break;
-    // Unless that release was killed in `finish`, which removed the seal and then the parts.
-    if (newest.number > 0 || !has(entry) || !lacks_a_part(entry, errand)) return entry;
-  }
-  return newest;
+  return !entries.empty() && entries.front().number > reached ? entries.front() : newest;
 }
 
 Survey Folder::examine_all(std::vector<Entry> entries, Errand& errand) const {
@@ -124,7 +107,7 @@ Survey Folder::examine_all(std::vector<Entry> entries, Errand& errand) const {
     bars.push_back(entry);
     return true;
   });
-  const Entry newest = newest_of(entries, errand);
+  const Entry newest = newest_of(entries);
   Survey survey = newest.number > 0 ? examine(newest, errand) : Survey();
   survey.bars = std::move(bars);
   bool knows_history = survey.label.sequence > 0;

@@ -93,8 +93,7 @@ class Folder {
   [[nodiscard]] std::vector<Entry> list() const;
   [[nodiscard]] Survey examine(const Entry& entry, Errand& errand) const;
   [[nodiscard]] Survey examine_all(std::vector<Entry> entries, Errand& errand) const;
-  [[nodiscard]] Entry newest_of(std::span<const Entry> entries, Errand& errand) const;
-  [[nodiscard]] bool lacks_a_part(const Entry& entry, Errand& errand) const;
+  [[nodiscard]] Entry newest_of(std::span<const Entry> entries) const;
   [[nodiscard]] std::filesystem::path path_of(const Entry& entry) const;
   [[nodiscard]] std::filesystem::path path_of(const Entry& entry, PartId part) const;
 

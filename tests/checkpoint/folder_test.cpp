@@ -305,7 +305,6 @@ TEST_F(InAFolder, WhatTheLastReleaseWroteOpensWhole) {
                               {"killed-in-first-save", "survey 7", 0},
                               {"killed-in-save", "survey 7", 2},
                               {"killed-twice", "", 1},
-                              {"killed-in-finish", "", 0},
                               {"killed-after-seal", "survey 7", 3}}) {
     SCOPED_TRACE(old.name);
     options_ = {folder_.path() / old.name, old.subject};
@@ -334,6 +333,9 @@ TEST_F(InAFolder, ASealThatIsMissingFromTheLastReleasesFolderIsNamed) {
   fs::copy(RELEASED_FILES "/release-0.4/no-subject", options_.folder, fs::copy_options::recursive);
   fs::remove(file("sealed"));
   EXPECT_THAT(Job(2, options_).restore(), all_refuse("sealed is missing"));
+  // That release's `finish`, if it was killed, leaves just what an incomplete copy has.
+  EXPECT_THAT(Job(2, CheckpointOptions{RELEASED_FILES "/release-0.4/killed-in-finish"}).restore(),
+              all_refuse("or remove its folder"));
 }
 
 TEST_F(InAFolder, BackupsOfTwoHistoriesOfTheLastReleaseAreRefusedAndKept) {
