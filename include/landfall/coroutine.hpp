@@ -44,7 +44,9 @@ class [[nodiscard]] Pending {
     return *this;
   }
   ~Pending() {
-    if (state_) state_->drop();
+    if (!state_) return;
+    state_->drop();
+    if (id_ != OperationId::none && !state_->other_side_came) disown(id_);
   }
 
   /// For `Channel::cancel`.

@@ -55,5 +55,7 @@ struct Awaited {
 /// A callback that Landfall recognises, so that it can tell whether anyone still waits for a
 /// failure before a worker has run. It ends the wait even if it is never called.
 LANDFALL_API Callback resumer_of(std::shared_ptr<detail::Awaited> state);
+/// The `Pending` of this operation is dropped, and the program may have wrapped that callback.
+LANDFALL_API void disown(OperationId operation) noexcept;
 
 }  // namespace landfall

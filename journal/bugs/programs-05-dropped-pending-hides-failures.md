@@ -21,4 +21,4 @@ oldest first, names the later ones only after they have ended. So such a failure
 until it is reported.
 
 **Cost.** None for an operation that succeeds. If the program wraps a `Pending`'s callback in its
-own, a drain gets the failure only once that has run.
+own and does not return the operation's id, a drain gets the failure only once that has run.

@@ -3,6 +3,8 @@
 #include "node/unawaited.hpp"
 
 #include "landfall/unawaited.hpp"
+#include "node/core.hpp"
+#include "node/exit_check.hpp"
 #include "node/exit_turn.hpp"
 #include "protocol/base/allocation.hpp"
 #include "protocol/base/resumer.hpp"
@@ -55,6 +57,15 @@ Function<void()> keep_unheard(const Error& failure) {
   const Teller* const origin = exchange_origin(nullptr);
   if (origin == nullptr || !origin->unheard || failure.code == ErrorCode::cancelled) return {};
   return keep_as_a_send(origin->unheard, origin->channel, failure);
+}
+
+void disown(OperationId operation) noexcept try {
+  const auto mark = [id = static_cast<std::uint64_t>(operation)](protocol::Engine& engine) {
+    engine.messaging().disown(id);
+  };
+  for (const auto& core : living_cores()) core->loop.post_for_next_turn(mark);
+} catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch)
+  // `keep_unheard` still applies.
 }
 
 Callback resumer_of(std::shared_ptr<Awaited> state) {

@@ -93,6 +93,8 @@ void Ledger::note_failure(Operation& operation) {
         (is_reporting_ && !awaited->is_dropped()))
       return keep_for(*awaited, operation);
     has_listener = false;
+  } else if (operation.callback.target<Disowned>() != nullptr) {
+    has_listener = operation.failure->code == ErrorCode::cancelled;
   }
   if (!has_listener && operation.by_age.is_linked()) {
     if (CauseRef& error = error_of_drain_after(operation.order, view != 0); !error)

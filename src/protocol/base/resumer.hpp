@@ -33,4 +33,11 @@ class Resumer {
   Function<void()> (*keep_unheard_)(const Error&);
 };
 
+/// A callback of the program's own, around that of a `Pending` which has been dropped.
+struct Disowned {
+  void operator()(Completion done) const { (*callback)(std::move(done)); }
+
+  std::unique_ptr<Callback> callback;
+};
+
 }  // namespace landfall::protocol

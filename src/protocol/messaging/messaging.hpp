@@ -47,6 +47,8 @@ class Messaging final : public Failures {
   /// Moves the buffer of `carrier` to the operation, if that still awaits one.
   void supply_buffer(std::uint64_t id, Operation& carrier);
   void cancel(std::uint64_t id);
+  /// If the operation fails from now on, it counts as having no callback.
+  void disown(std::uint64_t id);
   /// Fails a receive whose bytes are still on their way with `rejected`, and its send too.
   void abandon(std::uint64_t id);
   /// Raises the priority of a receive, for the bytes that it has not asked for yet.
