@@ -14,6 +14,7 @@
 namespace landfall {
 
 using checkpoint::Group;
+using checkpoint::Heir;
 using checkpoint::Protocol;
 
 namespace {
@@ -26,6 +27,10 @@ struct OwnNode : Channel {
   explicit OwnNode(const Channel& node) : Channel(node) {}
 
   [[nodiscard]] detail::Core& core() const { return *core_; }
+  [[nodiscard]] std::shared_ptr<Heir> heir() const {
+    const auto early = std::static_pointer_cast<Heir>(core_->early_heir.lock());
+    return early ? early : std::make_shared<Heir>(*this);
+  }
   /// The same in all processes of this run. One that never gathered with others is its own run.
   [[nodiscard]] std::uint32_t run() const {
     const wire::Member& self = core_->views.self;
@@ -34,11 +39,19 @@ struct OwnNode : Channel {
   }
 };
 
+/// Exit handlers that run after this one may still save and finish.
 void prepare_to_exit() {
-  for (const auto& core : detail::living_cores()) core->prepare_to_leave();
+  for (const auto& core : detail::living_cores()) core->prepare_to_leave(/*is_final=*/false);
 }
 
 }  // namespace
+
+void detail::shelter_copies(const Channel& node) {
+  const auto heir = std::make_shared<Heir>(node);
+  heir->copies()->measure_room();
+  heir->serve({});
+  OwnNode(node).core().early_heir = heir;
+}
 
 struct Checkpoints::State {
   State(const Channel& own_node, const CheckpointOptions& options)
@@ -47,7 +60,7 @@ struct Checkpoints::State {
           thread.run_at(Clock::now() + time_to_follow_a_departure,
                         [this, view] { handle_departure(view); });
         }),
-        protocol(node, waiter, options, node.run()) {}
+        protocol(node, waiter, options, node.run(), node.heir()) {}
 
   /// Runs `call` on the thread, and then `callback` on a worker. It needs `mutex`.
   void post(Function<void()> call, Callback callback) {
@@ -116,9 +129,10 @@ Checkpoints::Checkpoints(const Channel& node, const CheckpointOptions& options)
                     "commits: keep the first, or run the further work as another stage");
   }
   if (!options.folder.empty()) return;
-  state_->node.core().before_leaving([weak = std::weak_ptr(state_->protocol.handover())] {
-    if (const auto handover = weak.lock()) handover->leave();
-  });
+  state_->node.core().before_leaving(
+      [weak = std::weak_ptr(state_->protocol.handover())](bool is_final) {
+        if (const auto handover = weak.lock()) handover->leave(is_final);
+      });
   // The node itself closes only after static destructors, which may free buffers that are in use.
   std::atexit(prepare_to_exit);
   std::at_quick_exit(prepare_to_exit);

@@ -16,6 +16,8 @@ struct Holders {
   Seat second = nobody;  ///< On another host than the first.
 };
 
+std::uint64_t room_of_the_host() { return os::free_memory_bytes() / 4; }
+
 /// Lends the images to the store, and takes them back even if the exchange fails.
 class Published {
  public:
@@ -85,9 +87,20 @@ bool Copies::take_room(std::uint64_t bytes) {
   return true;
 }
 
-Images Copies::give_up() {
+void Copies::give_up() {
   const std::scoped_lock lock(mutex_);
-  return std::exchange(is_given_up_, true) ? Images() : images_;
+  is_given_up_ = true;
+}
+
+Images Copies::images() const {
+  const std::scoped_lock lock(mutex_);
+  return images_;
+}
+
+void Copies::measure_room() {
+  const std::uint64_t bytes = room_of_the_host();
+  const std::scoped_lock lock(mutex_);
+  room_bytes_ = bytes;
 }
 
 /// Without a limit, the last rank of a job that ends without `finish` would get every part.
@@ -95,7 +108,7 @@ void Copies::measure_room(const Group& group, const Label& label) {
   const View& view = group.view();
   const auto ranks_here = std::ranges::count(view.members(), view.host_of(view.channel().rank()),
                                              [&](Rank rank) { return view.host_of(rank); });
-  const std::uint64_t share = os::free_memory_bytes() / 4 / ranks_here;
+  const std::uint64_t share = room_of_the_host() / ranks_here;
   std::uint64_t as_for_a_save = 0;
   for (const auto& [name, image] : images_of(label)) as_for_a_save += image.size();
   const std::scoped_lock lock(mutex_);

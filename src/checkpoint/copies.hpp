@@ -32,10 +32,13 @@ class Copies {
   void keep_only(const Label& label);
   /// Sets how much it may take, now that it has its share of that checkpoint.
   void measure_room(const Group& group, const Label& label);
+  /// The same for a process that has no view yet.
+  void measure_room();
   /// For an image of a member that leaves. False if this process has taken all that it may.
   bool take_room(std::uint64_t bytes);
-  /// Returns all images. No later save can succeed, since it could count on this process.
-  Images give_up();
+  /// No later save can succeed, since it could count on this process.
+  void give_up();
+  [[nodiscard]] Images images() const;
 
   /// All members call it. Afterwards two hosts have each part, and this member has the `wanted`
   /// ones, which are in rising order. Throws `bad_checkpoint` if no member has some part.

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A process that has replaced a member does not answer before its first `restore`.
+/// A member that is stopped is lost before that, unless `peer_timeout` is long.
 constexpr auto time_to_take_a_question = 10s;
 /// Each is a step for the heir's control thread.
 constexpr std::size_t most_in_a_list = 1024;
@@ -36,15 +36,14 @@ std::future<Error> outcome_of(const auto& post, Pinned kept = {}) {
 
 }  // namespace
 
-Handover::Handover(const Channel& node, std::shared_ptr<Copies> copies)
-    : channel_(node.channel(Heir::channel_id)),
-      copies_(std::move(copies)),
-      heir_(std::make_shared<Heir>(node, copies_)) {}
+Handover::Handover(const Channel& node, std::shared_ptr<Heir> heir)
+    : channel_(node.channel(Heir::channel_id)), copies_(heir->copies()), heir_(std::move(heir)) {}
 
 void Handover::enter(const Group& group) {
   const std::span<const Rank> members = group.view().members();
   const std::scoped_lock lock(mutex_);
   place_ = {{members.begin(), members.end()}, group.seat(), group.hosts()};
+  offered_.reset();
   copies_->measure_room(group, {});
 }
 
@@ -54,12 +53,22 @@ void Handover::finish() {
   copies_->keep_only({});
 }
 
-void Handover::leave() noexcept try {
+void Handover::leave(bool is_final) noexcept try {
   const std::scoped_lock lock(mutex_);
   heir_->stop_taking();
-  const Images images = copies_->give_up();
-  const std::optional<Place> place = std::exchange(place_, {});
-  if (place) hand_over(*place, images);
+  if (is_final) copies_->give_up();
+  // The second round is for a save that has gone on during the first.
+  for (int round = 0; place_ && round < 2; ++round) {
+    Images images = copies_->images();
+    if (offered_) {
+      std::erase_if(images, [this](const auto& image) { return offered_->contains(image.first); });
+      if (images.empty()) break;
+    } else {
+      offered_.emplace();
+    }
+    for (const auto& [name, image] : images) offered_->insert(name);
+    hand_over(*place_, images);
+  }
   heir_->stop_taking();            // Its last answers must arrive before the node closes.
 } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
   // Out of memory, this member goes as if it had crashed.
@@ -112,7 +121,7 @@ void Handover::offer(std::span<Bequest* const> bequests, Rank rank, Seat seat) c
 
   std::vector<std::future<Error>> sends(list.size());
   for (std::size_t index = 0; index < list.size(); ++index) {
-    if (choices[index] != Heir::wanted) continue;
+    if (choices[index] != Heir::wanted && choices[index] != Heir::sheltered) continue;
     const Bequest& bequest = *bequests[index];
     const ConstBuffer buffer(bequest.image.as<std::byte>());
     const auto send = [&](Callback done) {
@@ -123,6 +132,7 @@ void Handover::offer(std::span<Bequest* const> bequests, Rank rank, Seat seat) c
   }
   for (std::size_t index = 0; index < list.size(); ++index) {
     if (choices[index] == Heir::refused || (sends[index].valid() && sends[index].get())) continue;
+    if (choices[index] == Heir::sheltered) continue;
     bequests[index]->is_safe = std::exchange(bequests[index]->holder, seat).has_value();
   }
 }

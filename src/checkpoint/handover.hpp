@@ -13,7 +13,7 @@ namespace landfall::checkpoint {
 /// is still on two hosts. docs/design/checkpoints.md has the steps.
 class Handover {
  public:
-  Handover(const Channel& node, std::shared_ptr<Copies> copies);
+  Handover(const Channel& node, std::shared_ptr<Heir> heir);
 
   /// Comes before the members meet, so that all of them answer once one has entered.
   void serve(const View& view) const { heir_->serve(view.members()); }
@@ -21,8 +21,8 @@ class Handover {
   /// The work is finished, so nothing is left to hand over.
   void finish();
   /// Blocks until the images have been handed over, and needs no worker. Any thread but the control
-  /// thread may call it, any number of times.
-  void leave() noexcept;
+  /// thread may call it, any number of times. Unless it `is_final`, saves can still succeed.
+  void leave(bool is_final) noexcept;
 
  private:
   struct Place {
@@ -51,6 +51,7 @@ class Handover {
   std::shared_ptr<Heir> heir_;
   std::mutex mutex_;
   std::optional<Place> place_;
+  std::optional<std::set<ImageName>> offered_;  ///< Since it began to leave.
 };
 
 }  // namespace landfall::checkpoint

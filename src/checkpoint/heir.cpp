@@ -10,7 +10,8 @@ void Heir::serve(std::span<const Rank> members) {
   std::unique_lock lock(mutex_);
   // A rank that has left can be a member again only as a new process.
   for (const Rank member : members) is_leaving_[member] = waiting_.contains(member) ? 1 : 0;
-  if (!std::exchange(members_, {members.begin(), members.end()}).empty()) return;
+  members_.assign(members.begin(), members.end());
+  if (std::exchange(is_serving_, true)) return;
   lock.unlock();
   detail::subscribe(
       channel_, {leaving_tag, list_tag}, {},
@@ -34,8 +35,19 @@ void Heir::handle(const Message& message) {
   }
   is_leaving_[source] = 1;
   waiting_.insert(source);
+  forget_when_gone(source);
   if (std::ranges::any_of(members_, [this](Rank rank) { return is_leaving_[rank] == 0; })) return;
   for (const Rank rank : std::exchange(waiting_, {})) answer(rank, is_leaving_);
+}
+
+/// Its replacement is not leaving, and would never take the answer.
+void Heir::forget_when_gone(Rank leaver) {
+  auto forget = [self = shared_from_this(), leaver](const Completion& done) {
+    const std::scoped_lock lock(self->mutex_);
+    self->waiting_.erase(leaver);
+    if (done.error.code == ErrorCode::peer_lost) self->is_leaving_[leaver] = 0;
+  };
+  detail::receive(channel_, leaver, watch_tag, {}, std::move(forget), {}, {.is_inner = true});
 }
 
 Heir::Answer Heir::choose(const Message& list) {
@@ -43,9 +55,9 @@ Heir::Answer Heir::choose(const Message& list) {
   for (std::size_t index = 0; is_taking_ && index < choices.size(); ++index) {
     const auto image = wire::load<Listed>(list.bytes().subspan(index * sizeof(Listed)));
     if (copies_->find(image.name)) {
-      choices[index] = held;
+      choices[index] = members_.empty() ? refused : held;
     } else if (copies_->take_room(image.bytes) && take(list.source(), image)) {
-      choices[index] = wanted;
+      choices[index] = members_.empty() ? sheltered : wanted;
     } else if (!std::exchange(has_warned_, true)) {
       detail::log_warning(channel_,
                           "members are leaving before `finish`, and this rank has no room for more "

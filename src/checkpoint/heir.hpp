@@ -24,17 +24,22 @@ class Heir : public std::enable_shared_from_this<Heir> {
   /// A list of `Listed`. The answer has a `Choice` for each.
   static constexpr Tag list_tag = 2;
   static constexpr Tag answer_tag = 3;
+  /// Nothing is sent with it, so a receive ends when its source has gone.
+  static constexpr Tag watch_tag = 4;
 
   struct Listed {
     ImageName name;
     std::uint64_t bytes = 0;
   };
-  /// An image that is `wanted` then comes with its key as the tag.
-  enum Choice : std::uint8_t { refused, held, wanted };
+  /// An image that is `wanted` then comes with its key as the tag. So does one that is
+  /// `sheltered`, by a process that is no member yet and so could not hand it on.
+  enum Choice : std::uint8_t { refused, held, wanted, sheltered };
   using Answer = std::vector<std::uint8_t>;
 
-  Heir(const Channel& node, std::shared_ptr<Copies> copies)
-      : channel_(node.channel(channel_id)), copies_(std::move(copies)), is_leaving_(node.size()) {}
+  explicit Heir(const Channel& node)
+      : channel_(node.channel(channel_id)), is_leaving_(node.size()) {}
+
+  [[nodiscard]] const std::shared_ptr<Copies>& copies() const { return copies_; }
 
   /// From the first call until the node closes, it answers.
   void serve(std::span<const Rank> members);
@@ -43,13 +48,14 @@ class Heir : public std::enable_shared_from_this<Heir> {
 
  private:
   void handle(const Message& message);
+  void forget_when_gone(Rank leaver);
   Answer choose(const Message& list);
   bool take(Rank source, const Listed& image);
   void answer(Rank rank, Answer bytes);
   void note_done();
 
   Channel channel_;
-  std::shared_ptr<Copies> copies_;
+  std::shared_ptr<Copies> copies_ = std::make_shared<Copies>();
   /// A post on a node that has closed completes inside the call.
   std::recursive_mutex mutex_;
   std::condition_variable_any has_changed_;
@@ -57,6 +63,7 @@ class Heir : public std::enable_shared_from_this<Heir> {
   Answer is_leaving_;
   std::set<Rank> waiting_;
   std::size_t pending_ = 0;
+  bool is_serving_ = false;
   bool is_taking_ = true;
   bool has_warned_ = false;
 };

@@ -29,10 +29,11 @@ Value value_in(std::string_view note, std::string_view words) {
 }  // namespace
 
 Protocol::Protocol(const Channel& node, const Waiter& waiter, const CheckpointOptions& options,
-                   std::uint32_t run)
+                   std::uint32_t run, const std::shared_ptr<Heir>& heir)
     : waiter_(waiter),
       options_hash_(crc64(std::as_bytes(std::span(options.subject)), options.folder.empty())),
-      handover_(std::make_shared<Handover>(node, copies_)) {
+      copies_(heir->copies()),
+      handover_(std::make_shared<Handover>(node, heir)) {
   if (!options.folder.empty()) folder_.emplace(node, waiter, options, run);
 }
 
@@ -40,6 +41,7 @@ Restored Protocol::restore(const View& view, std::vector<PartId> parts) {
   if (view.committed() && view.committed()->number == final_commit) stage_ = Stage::finished;
   if (stage_ != Stage::finished && (!group_ || group_->view().number() != view.number())) {
     stage_ = Stage::outside;
+    has_served_ = true;
     if (!folder_) handover_->serve(view);
     group_.emplace(view, waiter_);
     if (!folder_) handover_->enter(*group_);

@@ -17,10 +17,12 @@ class Protocol {
  public:
   /// `run` is random, and the same in all processes of this run.
   Protocol(const Channel& node, const Waiter& waiter, const CheckpointOptions& options,
-           std::uint32_t run);
+           std::uint32_t run, const std::shared_ptr<Heir>& heir);
   Protocol(const Protocol&) = delete;
-  /// The heir outlives it, but its images need not.
-  ~Protocol() { handover_->finish(); }
+  /// The heir outlives it, but its images need not. Before a `restore`, they may be another's.
+  ~Protocol() {
+    if (has_served_) handover_->finish();
+  }
 
   Restored restore(const View& view, std::vector<PartId> parts);
   void save(std::uint64_t step, std::vector<SavedBlock> blocks);
@@ -54,10 +56,11 @@ class Protocol {
   Waiter waiter_;
   std::uint64_t options_hash_;
   std::optional<SharedFolder> folder_;
-  const std::shared_ptr<Copies> copies_ = std::make_shared<Copies>();
+  const std::shared_ptr<Copies> copies_;
   const std::shared_ptr<Handover> handover_;
   std::optional<Group> group_;
   Parts parts_;
+  bool has_served_ = false;
   Stage stage_ = Stage::outside;
   Label last_{};  ///< The checkpoint that counts. Its sequence is 0 if there is none.
   /// Whether `restore` gives `last_` without a look at the folder, as several calls in a row must.

@@ -228,15 +228,15 @@ void Core::close() {
   std::call_once(joined_, [this] { thread_.join(); });
 }
 
-void Core::before_leaving(Function<void()> work) {
+void Core::before_leaving(Function<void(bool)> work) {
   const std::lock_guard lock(leaving_mutex_);
   before_leaving_ = std::move(work);
 }
 
-void Core::prepare_to_leave() {
+void Core::prepare_to_leave(bool is_final) {
   if (loop.is_own_thread()) return;
   const std::lock_guard lock(leaving_mutex_);
-  if (before_leaving_) before_leaving_();
+  if (before_leaving_) before_leaving_(is_final);
 }
 
 void Core::note_alarms() {

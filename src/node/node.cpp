@@ -29,6 +29,7 @@ Node Node::join(const Options& options, ReadyQueue& queue) {
   Node node(detail::Core::start(options, queue));
   node.collectives_ =
       std::make_unique<Collectives>(node.channel(std::numeric_limits<ChannelId>::max()));
+  if (node.generation() > 0) detail::shelter_copies(node);
   return node;
 }
 

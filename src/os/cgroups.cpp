@@ -44,7 +44,10 @@ std::uint64_t free_memory_bytes() {
   for (const std::filesystem::path& group : own_cgroups()) {
     const auto limit = number_after("", group / "memory.max");
     if (!limit) continue;
-    const std::uint64_t used = number_after("", group / "memory.current").value_or(0);
+    std::uint64_t used = number_after("", group / "memory.current").value_or(0);
+    // The page cache gives way.
+    for (const char* const cache : {"active_file ", "inactive_file "})
+      used -= std::min(used, number_after(cache, group / "memory.stat").value_or(0));
     bytes = std::min(bytes, *limit - std::min(*limit, used));
   }
   return bytes;

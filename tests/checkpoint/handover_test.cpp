@@ -46,6 +46,18 @@ TEST_F(Leaving, TheLastCopyLeavesAViewThatHasEnded) {
   job_.expect_to_resume_from(10);
 }
 
+TEST(AReplacement, TakesCopiesBeforeItHasCheckpoints) {
+  Job job(2, CheckpointOptions());
+  job.start_and_save(10);
+  job.replace(1);
+  job.next_view();
+  job.members.erase(1);
+  job.members.erase(0);
+  job.nodes.destroy(0);
+  job.members.try_emplace(1, job.nodes[1], CheckpointOptions());
+  job.expect_to_resume_from(10);
+}
+
 TEST_F(Leaving, NoWorkerIsNeeded) {
   std::promise<void> release;
   const std::shared_future<void> released = release.get_future();
