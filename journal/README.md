@@ -70,6 +70,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Chains of relays, and searches that add no load](chains.md)
 - [The last dead links: few sockets, the keeper, and crowded hosts](last-dead-links.md)
 - [The last late errors, and a host that loses one of two networks](last-late-errors.md)
+- [One verdict on a path](one-verdict.md)
 - [Naming jobs in place of guessing their stage](names.md)
 - [One log decides who holds a rank](one-log.md)
 - [Views](views.md)

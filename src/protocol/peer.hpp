@@ -55,6 +55,7 @@ struct Link : Connection {
   Time waiting_since = never;     ///< For an answer of any kind, with none since.
   Time unreported_since = never;  ///< Since when this node has owed an acknowledgement.
   Time lane_held_since = never;   ///< By a posting thread that should have left it.
+  Time flowing_since = never;     ///< One frame has been coming since, with no stall.
   Time heard_at{};
   std::int32_t held_up_ms = 0;  ///< For the next frame about the connection.
   Duration first_round_trip{};  ///< In its handshake, with both ends' waits for a core.

@@ -123,7 +123,7 @@ class Links {
   void send_arrivals(const Peer& peer, wire::Notice::Kind kind, const wire::Arrivals& arrivals);
   void note_arrivals(Peer& peer, std::uint64_t frames, std::uint64_t partial_bytes);
   static void note_answer(Peer& peer);
-  void note_flow(Peer& peer, Duration waited);
+  void note_flow(Peer& peer);
   void note_progress(Peer& peer);
   void acknowledge_in_time(Peer& peer);
   void report_signs_of_life(Peer& peer);

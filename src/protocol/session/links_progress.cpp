@@ -121,7 +121,9 @@ void Links::check_progress(Peer& peer) {
   const Duration patience = std::max(connector_.stretch(peer.stall.patience(config)),
                                      std::min(2 * link.first_round_trip, config.redial_after()));
   const bool is_stalled = unanswered >= patience;
-  if (link.synced && !is_stalled && link.heard_at > link.waiting_since) note_flow(peer, waited);
+  const bool flows = link.synced && !is_stalled && link.heard_at > link.waiting_since;
+  time_held(link.flowing_since, flows, now);
+  if (flows) note_flow(peer);
   if (std::exchange(link.is_stalled, is_stalled) && !is_stalled)
     connector_.withdraw_redial(peer.rank());
   if (!is_stalled || peer.is_suspected()) return;
@@ -131,11 +133,11 @@ void Links::check_progress(Peer& peer) {
 }
 
 /// The peer's bytes show nothing of the other direction. But between slow hosts its word by relay
-/// takes seconds too, so they earn one fresh start.
-void Links::note_flow(Peer& peer, Duration waited) {
+/// takes seconds too, so a frame that takes as long to come earns one fresh start.
+void Links::note_flow(Peer& peer) {
   const Config& config = context_.config;
-  if (waited >= 15 * config.pace() && peer.stall.has_faults() &&
-      !std::exchange(peer.had_fresh_start, true)) {
+  if (peer.link->heard_at - peer.link->flowing_since >= 15 * config.pace() &&
+      peer.stall.has_faults() && !std::exchange(peer.had_fresh_start, true)) {
     peer.stall.clear();
   }
   peer.stall.note_step(peer.link->heard_at, peer.link->first_round_trip, config);

@@ -169,6 +169,7 @@ std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::b
       ++peer.stream.received;
       if (!is_self) {
         peer.link->last_used = context_.now();
+        peer.link->flowing_since = never;
         if (parsed.frame.type == FrameType::confirm) note_confirm(peer, parsed.frame.id);
       }
       sound = handle_frame(peer, parsed.frame, parsed.payload);
