@@ -17,5 +17,7 @@ runs: every trial ended in the slow rank's queue. Limiting the trials that wait 
 while slow answers also brought padded trials. A search now slows down while its direct trial waits for a
 challenge.
 
+That was still too slow on crowded cores, so within one host the search now waits for the challenge.
+
 **Cost.** Behind a proxy that takes the direct call and passes nothing, rounds of a search are 3.6 s further
 apart.

@@ -155,7 +155,11 @@ void Pathfinder::try_other_routes(Rank peer, Path& path) {
   // Among busy hosts every dial is slow, and each search would make that worse.
   if (driver_.may_be_busy(peer)) return;
   // Every route ends in the peer's queue of callers, and more trials would only lengthen that.
-  if (driver_.is_in_line_at(peer)) path.next_step += 3 * config_.redial_after();
+  // Between hosts, though, a proxy may have taken the call instead.
+  if (driver_.is_in_line_at(peer)) {
+    if (roster_[peer].endpoint.address == roster_.self().endpoint.address) return;
+    path.next_step += 3 * config_.redial_after();
+  }
   if (search.rounds++ % 2 == 1 && search.untried.empty()) {
     search.untried = routes_to(peer, search);
     path.tried_relays.clear();
