@@ -9,5 +9,8 @@ failed call and the next report can take.
 
 **Test.** `healed_cut_*.sh`, `Keepers.ThatWereCutOffGiveAllRanksTimeToGetThroughAgain`.
 
+**Wrong guesses.** At first any silence of 2.5 s counted. Lost reports then delayed a recovery in 3 of
+5,000 simulated schedules. It now takes `peer_timeout`.
+
 **Cost.** A host that was lost during such a cut, or during a pause of the keeper, is retired up to
 4 s later.

@@ -15,6 +15,7 @@ The second cause has no test of its own.
 
 **Runs.** 70 of 72 seeds went on, and none split or lost a commit. Seed 21 killed every rank. In seed
 68, with 40 s of faults, a rank died while the job moved between two keepers that were cut off in
-turn. By its faults that is the second row of the table in docs/keeper.md, which needs `--dead`.
+turn. By its faults that is the second row of the table in docs/keeper.md, which needs `--dead`. So are
+seeds 911 and 920 of a later model-made test, in which ranks died while their keeper was silent.
 
 **Cost.** None.

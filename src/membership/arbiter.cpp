@@ -78,6 +78,8 @@ void Arbiter::note_return(Rank rank, Clock::time_point now) {
   const Reporter* const reporter = reporter_of(rank);
   const Clock::duration period = idle_report_period(job_.size());
   if (reporter == nullptr || is_heard(rank, now - period) || hears_half(now - period)) return;
+  // A shorter silence, as from lost reports, has made no rank lose another.
+  if (now - reporter->heard_at < reporter->report.peer_timeout_ms * 1ms) return;
   if (returned_.insert(rank).second) awaits_returns_until_ = now + longest_silence(job_.size());
 }
 

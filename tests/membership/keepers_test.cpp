@@ -437,8 +437,9 @@ TEST_F(Keepers, RetireNobodyWhoAnswersThemOnTheWordOfOneRank) {
   Desk& first = found(4);
   members[0].unreachable = {1, 2, 3};
   for (const Rank rank : {1, 2, 3}) members[rank].uses_views = false;
-  for (int step = 0; step < 20; ++step) {
-    run(first, all, 500ms);
+  for (int step = 0; step < 22; ++step) {
+    // For 10 s they only answer calls. Rank 0 can go once another anchor has pledged.
+    run(first, step < 20 ? Ranks{0} : all, 500ms);
     for (const wire::Member& doubted : first.doubts(now)) first.note_call(doubted, true, now);
   }
   EXPECT_THAT(retired_by(first), ElementsAre(0));
@@ -465,6 +466,14 @@ TEST_F(Keepers, ThatWereCutOffGiveAllRanksTimeToGetThroughAgain) {
   members[0].unreachable = {4};
   run(first, {0, 1, 2, 3}, 5s);
   EXPECT_THAT(retired_by(first), ElementsAre(4));
+}
+
+TEST_F(Keepers, DoNotTakeAFewLostReportsForACut) {
+  Desk& first = start_job(3);
+  now += 3s;
+  members[0].unreachable = members[1].unreachable = {2};
+  run(first, {0, 1});
+  EXPECT_THAT(retired_by(first), ElementsAre(2));
 }
 
 TEST_F(Keepers, WaitForRanksWithALongerTimeoutToNoticeACut) {

@@ -99,12 +99,16 @@ is_rank_until = {
 
 def check_processes() -> None:
     closed = {line.life for line in by_verb["closed"]}
+    # These exit with sends in flight, whose failures nothing else could report.
+    exiting = {line["life"] for line in by_verb["exit_with_0"]}
     for line in by_verb["start"]:
         end = ended.get(line["life"])
         if rule("M14 close returns", end is not None, line) and end:
             rule(
                 "no process crashes",
-                end["status"] in (0, 3, 79) or (end["status"] == -9 and end["doomed"] == 1),
+                end["status"] in (0, 3)
+                or (end["status"] == 79 and line["life"] in exiting)
+                or (end["status"] == -9 and end["doomed"] == 1),
                 end,
             )
     for number, post in posts.items():

@@ -161,7 +161,10 @@ def harm_rank(kind: str, life: Life) -> None:
             current[(life.rank + 1) % SIZE].kill()
         time.sleep(dice.choice([0.02, 0.3, span()]))
     elif kind == "exit":
-        life.order(6, dice.choice([1, 2, 2, 3]))
+        way = dice.choice([1, 2, 2, 3])
+        if way != 3:
+            note(f"exit_with_0 life={life.number}")
+        life.order(6, way)
         life.order(1, dice.choice([1, 4, 5, 6, 7, 11]))
         until(life.is_over, 10)
     elif kind == "hostpause":
