@@ -13,3 +13,6 @@ itself slower than 0.1 s in every search still gets no padded trial.
 the slow rank of `Storm.OfDialsToASlowRankLosesNobody`, or to make that test half as long again.
 
 **Cost.** None for a healthy job.
+
+Padding also made errors late on a slow link (`paths/late_error_while_records_come_back`), so two ranks
+pad only if they have a second card.

@@ -13,3 +13,6 @@ and a limit one byte lower.
 Four segments were too few at 65,520, where a segment is at first cut to half of the window.
 
 **Cost.** With an MTU of over 32 KiB, a padded trial between hosts is 1 MiB each way.
+
+Padding every trial fully drowned a link of 50 Mbit/s (`paths/padding_drowns_the_detour`). Full padding now
+follows only after 9 KiB has passed, which costs one more search.

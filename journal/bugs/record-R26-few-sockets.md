@@ -19,5 +19,7 @@ challenge.
 
 That was still too slow on crowded cores, so within one host the search now waits for the challenge.
 
-**Cost.** Behind a proxy that takes the direct call and passes nothing, rounds of a search are 3.6 s further
-apart.
+Between hosts, the wait of 3.6 s a round was undone: a model-made test lost a peer by it
+(`paths/search_waits_for_a_swallowed_call`).
+
+**Cost.** Ranks with 32 sockets now send a slow rank on another host as many trials as all others do.

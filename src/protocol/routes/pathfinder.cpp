@@ -53,9 +53,13 @@ void Pathfinder::note_passed(const Trial& trial, Duration travel, Duration delay
   Path& path = paths_[trial.peer];
   path.travel = travel;
   if (path.is_padded && !trial.is_padded) return;
+  // Padding would clog a slow link, and is of no use if every route must cross that link.
+  const bool has_other_links =
+      roster_.size() > 2 || !routes_by_other_addresses(roster_[trial.peer], roster_.self()).empty();
   // The trouble may be of large packets only. A slow answer explains it as well, and a slow peer
   // must not get further calls from the whole job.
-  if (path.search && !path.is_padded && trial.route == path.route && delay < config_.pace()) {
+  if (path.search && !path.is_padded && trial.route == path.route && delay < config_.pace() &&
+      has_other_links) {
     driver_.end_trials(trial.peer, false);
     path.is_padded = true;
     path.trial_delay = delay;
@@ -156,10 +160,9 @@ void Pathfinder::try_other_routes(Rank peer, Path& path) {
   if (driver_.may_be_busy(peer)) return;
   // Every route ends in the peer's queue of callers, and more trials would only lengthen that.
   // Between hosts, though, a proxy may have taken the call instead.
-  if (driver_.is_in_line_at(peer)) {
-    if (roster_[peer].endpoint.address == roster_.self().endpoint.address) return;
-    path.next_step += 3 * config_.redial_after();
-  }
+  if (roster_[peer].endpoint.address == roster_.self().endpoint.address &&
+      driver_.is_in_line_at(peer))
+    return;
   if (search.rounds++ % 2 == 1 && search.untried.empty()) {
     search.untried = routes_to(peer, search);
     path.tried_relays.clear();

@@ -154,14 +154,11 @@ bool Router::start_trial(const Pathfinder::Trial& trial) {
   Handshakes::Way way = open(
       trial.route, roster_[trial.peer].endpoint, greeting,
       [this](const wire::Endpoint& at) { return host_.dial_for_data(at); }, trial.has_a_choice);
-  // A call back has no socket as yet, so it goes by those of the peer's other trials.
-  std::size_t& segment_bytes = segment_bytes_[trial.peer];
-  const bool crosses_a_link =
-      roster_[trial.peer].endpoint.address != roster_.self().endpoint.address;
-  if (way.opened.socket && crosses_a_link)
-    segment_bytes = std::max(segment_bytes, way.opened.socket->segment_bytes());
-  wire::Letter letter{greeting,
-                      std::string(trial.is_padded ? padding_bytes_for(segment_bytes) : 0, ' ')};
+  Padding& padding = paddings_[trial.peer];
+  if (!trial.is_padded && clock_.awake() - padding.raised_at > config_.peer_timeout) padding = {};
+  wire::Letter letter{
+      greeting,
+      std::string(trial.is_padded ? std::max(padding.bytes, least_padding_bytes) : 0, ' ')};
   const Token token = handshakes_.dial(std::move(way), std::move(letter), host_.random_nonce());
   if (!handshakes_.contains(token)) return true;
   trials_.emplace(token, OwnTrial{trial, clock_.awake()});
@@ -349,6 +346,8 @@ void Router::handle_trial(Greeted greeted) {
   greeted.connection.hang_up();
   const wire::Greeting& theirs = greeted.theirs;
   if (theirs.is_retry == 0 || !roster_.is_current(theirs.sender.rank, theirs.sender.life)) return;
+  if (theirs.report_bytes > least_padding_bytes && theirs.session != directly)
+    paddings_[theirs.sender.rank] = {theirs.report_bytes, clock_.awake()};
   std::optional<Rank> relay;
   if (theirs.session >= first_relay) relay = static_cast<Rank>(theirs.session - first_relay);
   if (relay || theirs.session == by_other_address)
@@ -365,6 +364,13 @@ void Router::finish_trial(std::map<Token, OwnTrial>::iterator own) {
   const Pathfinder::Trial ended = trial;
   const Duration took = clock_.awake() - began;
   const Duration travel = std::min(took, round_trips_of(trial) * connection->socket().round_trip());
+  // Full segments can drown a slow link, so they are tried only once less has passed.
+  if (moved.bytes > 0 && trial.is_padded && trial.route.is_direct() &&
+      roster_[trial.peer].endpoint.address != roster_.self().endpoint.address) {
+    Padding& padding = paddings_[trial.peer];
+    padding = {padding.bytes == 0 ? padding_bytes_for(connection->socket().segment_bytes()) : 0,
+               clock_.awake()};
+  }
   trials_.erase(own);
   if (moved.bytes == 0) return;
   ended.is_for_stripe ? stripes_.note_passed(ended)

@@ -68,6 +68,11 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
     std::optional<Connection> connection{};
   };
 
+  struct Padding {
+    std::size_t bytes = 0;  ///< 0 stands for the least.
+    Time raised_at{};
+  };
+
   struct ChainedCaller {
     Relay::Pair pair;
     std::unique_ptr<Socket> socket;
@@ -126,7 +131,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   Stripes stripes_{config_, clock_, roster_, *this};
   Relay relay_{config_, clock_};
   std::map<Token, OwnTrial> trials_;
-  std::map<Rank, std::size_t> segment_bytes_;   ///< The largest that each peer's trials have had.
+  std::map<Rank, Padding> paddings_;
   std::vector<SocketBudget::Ticket> borrowed_;  ///< From the share for data.
   /// Those that wait for the next relay of their chain, by the dial to it.
   std::map<Token, ChainedCaller> chained_callers_;
