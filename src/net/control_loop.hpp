@@ -42,6 +42,11 @@ class ControlLoop final : public protocol::EngineHost {
   void answer_observers_with(ObserverAnswers answers) { observer_answers_ = std::move(answers); }
   LinkMeter& link_meter() { return network_.link_meter(); }
 
+  /// Only before `run`.
+  void set_gap_observer(protocol::GapObserver& observer) {
+    engine_.ledger().set_gap_observer(observer);
+  }
+
   /// Serves until the engine has closed. Work posted after that runs on the posting thread.
   void run();
 

@@ -203,7 +203,7 @@ Core::Core(const Options& options, bootstrap::Membership membership, ReadyQueue&
             std::move(membership.entries)),
       loop(setup_for(options, std::move(membership), views), *this->queue) {
   memory::catch_faults();
-  loop.post([this](protocol::Engine& engine) { engine.ledger().set_gap_observer(refusals_); });
+  loop.set_gap_observer(refusals_);
 }
 
 Core::~Core() {
