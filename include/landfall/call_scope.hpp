@@ -28,7 +28,8 @@ class [[gnu::visibility("default")]] CallScope {
   /// Calls `function(argument)` once.
   virtual void surround(void (*function)(void*), void* argument) = 0;
 
-  static inline thread_local CallScope* innermost_ = nullptr;
+  /// The library defines it, so that a program and its plug-ins share one.
+  static constinit thread_local CallScope* innermost_;
   CallScope* outer_ = std::exchange(innermost_, this);
 };
 

@@ -10,7 +10,8 @@ while some rank runs.
 
 **Test.** tests/faults/operations/full_folder_spends_all_restarts.sh.
 
-**Wrong guesses.** That such a wait starves remote hosts of their pulses. A job on several hosts has
+**Wrong guesses.** The first fix waited even with no restart left (`recoveries/full_folder_hangs_a_failed_job`).
+That such a wait starves remote hosts of their pulses. A job on several hosts has
 its log in memory, and never waits.
 
 **Cost.** None for a healthy job.

@@ -4,15 +4,13 @@
 
 **Cause.** The callback kept its turn while it waited in its task group.
 
-**Fix.** Once it has returned and waited for half a millisecond, the turn is passed on. It takes the turn back
-before its captures are destroyed.
+**Still open.** [The attempt](../patches/ordered-queue-passes-its-turn.patch) passed the turn on once the callback had
+returned and waited for half a millisecond. That mended the hang, but a handler that called a stored `Callback` was
+[overtaken by later ones](../finds/teams.md). A wrong order is worse, so it was undone. It would work if every kind of
+callback and handler marked its own start.
 
-**Test.** `runtimes/openmp_ordered_task_hangs`,
-`OpenMpTeam.OrderedCallbacksRunAloneAndInOrderWhileTheirTasksWaitForLaterOnes`.
+**Test.** `runtimes/openmp_ordered_task_hangs` is expected to fail. `teams/ordered_handler_*` fail with the attempt.
 
 **Wrong guesses.** Neither of these was built. Passing the turn at once would destroy the captures of any
 callback after later ones had run. Putting off the destruction needs the closure on the heap, and still a task
 group.
-
-**Cost.** An uncontended semaphore for each ordered callback. If one job runs several callbacks and the first
-leaves tasks, later jobs may pass the others.

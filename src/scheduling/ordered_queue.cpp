@@ -1,7 +1,5 @@
 #include "landfall/ordered_queue.hpp"
 
-#include <semaphore.h>
-
 #include <atomic>
 
 #include "landfall/job_stack.hpp"
@@ -13,9 +11,7 @@ class OrderedQueue::Strand final : public Job,
                                    public ReadyQueue,
                                    public std::enable_shared_from_this<Strand> {
  public:
-  explicit Strand(ReadyQueue& workers) : workers_(workers.shared_state()) {
-    sem_init(&alone_, 0, 1);
-  }
+  explicit Strand(ReadyQueue& workers) : workers_(workers.shared_state()) {}
 
   void push(Batch batch) noexcept override {
     waiting_.push(std::move(batch));
@@ -30,43 +26,14 @@ class OrderedQueue::Strand final : public Job,
   }
 
   void run() noexcept override {
-    OwnTurn turn(std::move(self_));
+    auto self = std::move(self_);
     const std::size_t seen = pushes_.load();
-    taken_.append(waiting_.take());
-    while (Job* const job = taken_.pop()) {
-      if (!turn.run(*job)) return;
-    }
+    waiting_.take().run_all();
     detail::hand_over_at(this);
-    if (pushes_.fetch_sub(seen) != seen) schedule(shared_from_this());
+    if (pushes_.fetch_sub(seen) != seen) schedule(std::move(self));
   }
 
  private:
-  class OwnTurn final : Turn {
-   public:
-    explicit OwnTurn(std::shared_ptr<Strand> strand) : strand_(std::move(strand)) {}
-
-    /// False if the later jobs have gone to another thread.
-    bool run(Job& job) {
-      take_back();
-      of_this_thread() = this;
-      job.run();
-      sem_post(&strand_->alone_);
-      return !is_passed_on_;
-    }
-
-   private:
-    void pass_on() override {
-      sem_post(&strand_->alone_);
-      if (!std::exchange(is_passed_on_, true)) strand_->schedule(strand_);
-    }
-    void take_back() override {
-      while (sem_wait(&strand_->alone_) != 0) continue;
-    }
-
-    std::shared_ptr<Strand> strand_;
-    bool is_passed_on_ = false;
-  };
-
   void schedule(std::shared_ptr<Strand> self) {
     self_ = std::move(self);
     workers_->push(Batch(this));
@@ -74,16 +41,9 @@ class OrderedQueue::Strand final : public Job,
 
   std::shared_ptr<ReadyQueue> workers_;
   JobStack waiting_;
-  Batch taken_;
-  sem_t alone_{};  // Not a mutex, since another thread may release it.
   std::atomic<std::size_t> pushes_{0};
   std::shared_ptr<Strand> self_;  // Queued callbacks still run after the adapter is destroyed.
 };
-
-OrderedQueue::Turn*& OrderedQueue::Turn::of_this_thread() {
-  thread_local Turn* turn = nullptr;
-  return turn;
-}
 
 OrderedQueue::OrderedQueue(ReadyQueue& workers) : strand_(std::make_shared<Strand>(workers)) {}
 

@@ -5,7 +5,6 @@
 #include <future>
 #include <random>
 
-#include "landfall/ordered_queue.hpp"
 #include "two_ranks.hpp"
 
 namespace landfall::test {
@@ -367,31 +366,6 @@ TEST_P(OpenMpTeam, MoreCallbacksMayWaitThanItHasThreadsAndNoTwoShareANumber) {
     submit(*queue, [finish] { finish({}); });
   });
   EXPECT_EQ(intact, count);
-}
-
-TEST_P(OpenMpTeam, OrderedCallbacksRunAloneAndInOrderWhileTheirTasksWaitForLaterOnes) {
-  if (GetParam() == 1) GTEST_SKIP() << "a team of one may run the task inside its callback";
-  constexpr Tag count = 200;
-  OrderedQueue ordered(*queue);
-  std::atomic<Tag> next = 0;
-  const Work wait = [&] {
-    block_on(
-        [&](Callback then) { submit(ordered, [then = std::move(then)]() mutable { then({}); }); });
-  };
-  for (int round = 0; round < 10; ++round) {
-    run([&](const Finish& finish) {
-      Batch all;  // At once, so that the finish comes after the last.
-      for (Tag job = 0; job < count; ++job) {
-        all.push(Job::from([&, job] {
-          EXPECT_EQ(next, job);
-          if (job == count / 2) make_a_task([&] { wait(), finish({}); });
-          EXPECT_EQ(next++, job);
-        }));
-      }
-      ordered.push(std::move(all));
-    });
-    EXPECT_EQ(next.exchange(0), count);
-  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Threads, OpenMpTeam, testing::Values(1, 2, 4));

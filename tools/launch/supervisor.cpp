@@ -311,11 +311,14 @@ class Supervisor {
     }
   }
 
-  /// No replacement could join, so each would only use up a restart or a spare host.
-  [[nodiscard]] bool must_wait_for_room() const {
-    return log_->lacked_room() && phase_ == Phase::running && recovery_.is_on() &&
-           std::ranges::any_of(live_,
-                               [&](Rank rank) { return !ranks_.process(rank).wait_for(0ms); });
+  /// No replacement could join, so each would only use up a restart.
+  [[nodiscard]] bool must_wait_for_room(const std::vector<Ending>& ended) const {
+    const auto ends_the_job = [&](const Ending& end) {
+      return !end.exit.ok() && is_beyond_remedy(end, history());
+    };
+    const auto runs = [&](Rank rank) { return !ranks_.process(rank).wait_for(0ms); };
+    return log_->lacked_room() && phase_ == Phase::running && restarts_ > 0 &&
+           std::ranges::none_of(ended, ends_the_job) && std::ranges::any_of(live_, runs);
   }
 
   /// Ranks that end together get one entry, so that their replacements need only one roll call.
@@ -324,8 +327,8 @@ class Supervisor {
     std::vector<Rank> failed;
     for (const Ending& end : ended) (end.exit.ok() ? finished : failed).push_back(end.rank);
     log_->retire(failed);
-    if (must_wait_for_room()) say("the job folder is full; the recovery waits for room");
-    while (must_wait_for_room()) {
+    if (must_wait_for_room(ended)) say("the job folder is full; the recovery waits for room");
+    while (must_wait_for_room(ended)) {
       std::this_thread::sleep_for(log_period);
       see_to_deadlines();
       log_->retire(failed);

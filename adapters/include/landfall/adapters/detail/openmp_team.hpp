@@ -150,7 +150,6 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
       team_.dispatcher_.wake();
     }
     std::chrono::milliseconds keep_waiting() override {
-      team_.closures_.pass_on_turns();
       if (!kind_.is_member) {
         team_.call_own_threads();
         return Watchdog::patience;
@@ -197,9 +196,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
       if (is_overdue && wanted > 0 && unstarted >= wanted) make_a_runner();
       if (wanted > 0 && needs_thread_zero() && run_one_on_the_dispatcher()) continue;
 
-      if (closures_.pass_on_turns()) {
-        dispatcher_.sleep_for(first_retry);
-      } else if (wanted == 0 && unstarted == 0) {
+      if (wanted == 0 && unstarted == 0) {
         dispatcher_.sleep();
         is_overdue = false;
       } else {
@@ -263,7 +260,6 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     Job* job = jobs_.pop();
     while (job == nullptr && needs_a_deputy_ && !has_a_deputy_.exchange(true)) {
       if (jobs_.size() == 0) deputy_.sleep_for(first_retry);
-      closures_.pass_on_turns();
       has_a_deputy_ = false;
       job = jobs_.pop();
     }
@@ -396,7 +392,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   landfall::detail::WaitingJobs jobs_;
   landfall::detail::BusyTime waiting_for_;
   landfall::detail::WakeUp dispatcher_;
-  Closures closures_{dispatcher_};
+  Closures closures_;
   std::atomic<bool> is_open_{false};
   std::atomic<bool> must_close_{false};
   std::atomic<bool> has_closed_{false};  ///< Only the tasks are left.
