@@ -27,7 +27,7 @@ closed ranks. tests/membership/keepers_test.cpp runs those on the real code.
 
 ## The second round: what counts as an anchor's word
 
-Testers split the job in six more ways. The model had missed them, since it had no replacements, no
+Model-made tests split the job in six more ways. The model had missed them, since it had no replacements, no
 refusals, and no writers but keepers. With those it finds them: `REFUSAL_IS_DEATH`, `ANY_END_COUNTS`,
 `NO_GATE` and `EARLY_ANCHOR`. Two rules were missing. Only an anchor's report, or an end that this
 keeper witnessed, lets it go on. And that holds from the founding, not from the first view.

@@ -7,7 +7,7 @@ revocation, and required that its own error was queued before. Nothing orders th
 later. It now holds the queue shut until the error is in it, and requires that this one job completes the barrier.
 It passed 600 times, and a model-made review found it as strict.
 
-**A fault script.** Which one is not known, since the end of the output did not name it. It now does. In eleven more
+**A fault script.** Which one is not known, since the end of the output did not name it. It now does. In twelve more
 runs of all scripts on that commit, most beside a load of 60 to 180, three failed once each:
 
 | Script | Cause | Change |
