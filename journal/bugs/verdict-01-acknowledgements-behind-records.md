@@ -15,6 +15,6 @@ cores, those two failed 4 and 1 of 60 before, and 0 of 60 after.
 
 **Wrong guesses.** I took an answer that all had arrived for no progress, and replaced working connections for ever. And I deleted the one
 fresh start that incoming bytes earn. Between slow hosts the answer takes seconds too, and 10 of 18 seeds of one script lost a peer, so it is back.
-My first form of that let any bytes earn it, and a model-made test of paths then saw an error after 15 s. It takes one long frame again.
+I then blamed it for an error after 15 s, and had only one long frame earn it. The cause was padded trials.
 
 **Cost.** Two kinds of notice, at most three times a second for a connection whose acknowledgements are 0.2 s late.
