@@ -23,3 +23,27 @@ All are model-made. [finds/](finds) has each test's report, and [bugs/](bugs) ea
   `standby/lone_replacement_gets_no_view`.
 - Two of 36 random runs with several keepers made no commit for 20 s after the faults had healed.
   They were not traced.
+
+## Failures on crowded cores, after the fixes to routes
+
+These came beside a load of 110 to 270 on 32 cores, and none is traced. On fb6e1531, the first three passed at a load of
+about 80.
+
+| Test | Commit | What it saw |
+|---|---|---|
+| `SynLimit.OnAHostThatAllCallLosesNobodyAndRaisesNoRate` | 421e1fbf | 833 and 803 calls for 372, under both sanitizers at the same moment. 21 later runs passed |
+| `Storm.OfDialsToASlowRankLosesNobody` | 421e1fbf | One lost peer under AddressSanitizer: "no progress for 7.5 s (it does not answer)" |
+| `DenseStart.OnTwoCoresLosesNobody` | 91c7e1c7 | The same, in the release build |
+| `launcher/top_misses_slow_rank` | 91c7e1c7 | The slow rank was named in 3 of 5 results |
+| `keeper/long_log_is_never_relearned` | 91c7e1c7 | Its 3,000 commits had not ended in time |
+
+`everything/whole_record` failed once on seed 91112, of twelve seeds: see [the finds](finds/recoveries.md).
+
+## Leads from reading the parsers
+
+None was reproduced, and none has a fuzzer yet.
+
+- `read_part` checks no block index, so a sealed but wrong part may read out of bounds.
+- A multicast's receiver trusts the size that the root sends, in `Receiver::fetch_tile`.
+- `Copies::spread` checks no seat of the census.
+- One malformed report may fail all of `landfall status`.

@@ -11,6 +11,38 @@ virtual machine with 32 cores of AMD EPYC that ran nothing else. A cell has the 
 runs. No run failed or was left out. A change is that of the median, in bold if the ranges do not overlap. With three
 runs a side, one row in ten would be bold by chance.
 
+## With the fixes to routes, 2a3320f4
+
+The graph's seed was 60109, and every digest was right. The collectives were checked only for success. The loss on
+`popular-tiles` did not show again. Joins beside a keeper, dropped `Pending`s and a tight `--memory` were not timed.
+
+| Figure | c8457b1c | 2a3320f4 | Change |
+|---|---|---|---|
+| `seismic-8x4-long`, s | 5.97 (5.86 to 5.97) | 5.74 (5.73 to 5.92) | -4% |
+| its records' p99, ms | 2.46 (2.36 to 2.59) | 2.19 (2.13 to 2.33) | **-11%** |
+| `popular-tiles`, s | 1.36 (1.35 to 1.38) | 1.36 (1.32 to 1.37) | -1% |
+| `chain-record`, s | 0.945 (0.918 to 0.969) | 0.933 (0.932 to 0.956) | -1% |
+| `tiles-10g`, record p99, ms | 0.735 (0.624 to 1.7) | 1.03 (0.625 to 4.98) | +40% |
+| its Gbit/s | 9.43 (9.4 to 9.56) | 9.4 (9.39 to 9.46) | 0% |
+| `rate-1k`, M/s | 0.867 (0.855 to 0.88) | 0.879 (0.845 to 0.884) | +1% |
+| `rate-3-senders`, M/s | 1.02 (0.959 to 1.1) | 1 (0.901 to 1) | -2% |
+| `bulk-64k`, GB/s | 7.56 (6.41 to 7.92) | 7.33 (7.09 to 7.54) | -3% |
+| Replay without checkpoints, s | 4.59 (4.52 to 4.63) | 4.65 (4.59 to 4.66) | +1% |
+| With checkpoints in memory, s | 4.53 (4.52 to 4.76) | 4.63 (4.58 to 4.78) | +2% |
+| With checkpoints in a folder, s | 4.66 (4.58 to 4.7) | 4.67 (4.62 to 4.74) | 0% |
+| In memory with a kill, s | 5.06 (5 to 5.29) | 5.16 (4.99 to 5.25) | +2% |
+| In a folder with a kill, s | 5.04 (5.04 to 5.12) | 5.26 (5.05 to 5.27) | +4% |
+| A commit, log in memory, ms | 5.06 (4.97 to 5.07) | 4.91 (4.9 to 4.98) | -3% |
+| A commit, log in a folder, ms | 4.92 (4.91 to 4.95) | 5.12 (5.06 to 5.17) | **+4%** |
+| Barrier, ms | 0.578 (0.512 to 0.595) | 0.555 (0.542 to 0.568) | -4% |
+| Allreduce of 8 bytes, ms | 0.54 (0.5 to 0.595) | 0.515 (0.489 to 0.516) | -5% |
+| Multicast, ms | 36.1 (34.8 to 37.2) | 37.3 (36.5 to 39.2) | +3% |
+| Allreduce of 16 MiB, ms | 45.7 (43.9 to 47.2) | 46.2 (45.8 to 50) | +1% |
+| Reduce-scatter, ms | 22.6 (21.1 to 23.1) | 23.6 (23.6 to 24.3) | **+5%** |
+| All-gather, ms | 21.1 (20.5 to 21.9) | 22.1 (22 to 22.8) | **+4%** |
+| Slowest get of a popular tile, ms | 108 (108 to 110) | 118 (111 to 119) | **+9%** |
+| Get of 4 KiB, us | 174 (168 to 178) | 187 (178 to 209) | +8% |
+
 ## The later commit, 8ffd00da
 
 This series has the new workloads, the main rows of the gate, and some that had looked worse in the earlier series.

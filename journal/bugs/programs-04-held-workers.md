@@ -14,3 +14,8 @@ queue names the cause after 8 s.
 **Test.** `programs/openmp_wait_stalls_a_second`. `programs/openmp_detached_tasks_hang` is expected to fail.
 
 **Cost.** None measured.
+
+**Wrong guesses.** Held threads at first counted for the queue's own thread too. A model-made test then lost
+`threadprivate` sums to it, with five tasks in `block_on` on a team of eight. That program now hangs, with the
+message. 0.4 ran it rightly. Letting any thread run the callback of `block_on` is [left to
+try](../hangs-left-in-the-adapters.md#left-to-try).

@@ -330,9 +330,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   [[nodiscard]] bool needs_thread_zero() const {
     return is_overdue_ || blocked_members() >= workers_;
   }
-  [[nodiscard]] bool needs_own_threads() const {
-    return !is_open_ || blocked_members() >= members_;
-  }
+  [[nodiscard]] bool needs_own_threads() const { return !is_open_ || waiting_members_ >= members_; }
 
   void call_own_threads() {
     if (jobs_.size() == 0) return;
@@ -423,9 +421,10 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   landfall::detail::WakeUp deputy_;
   std::atomic<bool> is_spare_due_{false};
   landfall::detail::SpareThreads spares_;
-  Watchdog watchdog_{jobs_,
-                     "every thread of the OpenMP team is busy or waits. Wait for a callback only "
-                     "with block_on, and not through a future or a detached task"};
+  Watchdog watchdog_{
+      jobs_,
+      "every thread of the OpenMP team is busy or waits. Under GCC, a task that waits also holds "
+      "the thread of its callback. Continue from the later callback instead"};
 };
 
 }  // namespace landfall::openmp::detail
