@@ -60,10 +60,12 @@ void take_all(const Node& node, const Flood& flood, const Bytes& block,
 }
 
 void run(const Flood& flood) {
-  Scenario job(
-      {.ranks = flood.senders + 1,
-       .configure = [&](Options& options) { options.early_budget_bytes = flood.budget_bytes; },
-       .patience = 250s});
+  const auto configure = [&](Options& options) {
+    options.early_budget_bytes = flood.budget_bytes;
+    // With four movers, a fast sender changes to bundles, which would not fill the budget.
+    if (flood.overruns_budget()) options.progress_threads = 4;
+  };
+  Scenario job({.ranks = flood.senders + 1, .configure = configure, .patience = 250s});
   job.start([&](Node& node) {
     const Bytes block = pattern(flood.bytes + flood.messages);
     if (node.rank() != 0) {
