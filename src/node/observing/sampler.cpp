@@ -2,12 +2,14 @@
 
 #include <unistd.h>
 
+#include <filesystem>
 #include <fstream>
 #include <random>
 #include <set>
 
 #include "net/progress_thread.hpp"
 #include "protocol/base/other_waits.hpp"
+#include "scheduling/worker_thread.hpp"
 
 namespace landfall::detail {
 namespace {
@@ -32,6 +34,20 @@ bool is_awake(pid_t thread) {
   std::string line;
   std::getline(std::ifstream("/proc/self/task/" + std::to_string(thread) + "/stat"), line);
   return line.substr(line.rfind(')') + 1).starts_with(" R");
+}
+
+/// A worker that stays in one long task takes no probe, so those of Landfall's own queues are found
+/// by their name.
+std::set<pid_t> named_workers() {
+  std::set<pid_t> workers;
+  std::error_code error;
+  for (std::filesystem::directory_iterator task("/proc/self/task", error), end;
+       task != end && workers.size() < most_workers_looked_at; task.increment(error)) {
+    std::string name;
+    std::getline(std::ifstream(task->path() / "comm"), name);
+    if (name == scheduling::worker_thread_name) workers.insert(std::stoi(task->path().filename()));
+  }
+  return workers;
 }
 
 /// The ranks of one host take 6,400 samples a second at most, so that being watched cannot swamp
@@ -97,7 +113,8 @@ void Sampler::run(int crowding) {
   // A fixed period could fall into step with the program's.
   std::minstd_rand random(Clock::now().time_since_epoch().count());
   std::uniform_int_distribution pause_us(5'000 * crowding, 15'000 * crowding);
-  std::set<pid_t> workers;  // A probe goes to a free one, so the last alone would miss a long task.
+  // A probe goes to a free worker, so the last one alone would miss a long task.
+  std::set<pid_t> workers = named_workers();
   std::unique_lock lock(mutex_);
   while (!wake_.wait_for(lock, pause_us(random) * 1us, [this] { return Clock::now() >= until_; })) {
     if (is_sample_posted_.exchange(true)) continue;
