@@ -23,6 +23,7 @@ LOAD = {
     "HANDLER_SHARE": 25,
     "COMMON_TAG_SHARE": 50,
     "COLLECTIVE_SHARE": 80,
+    "CANCELLED_SHARE": 30,
 }
 
 
@@ -194,6 +195,26 @@ def plants_in_outcomes(run: Records) -> list[Plant]:
     ]
 
 
+def plants_in_cancels(run: Records) -> list[Plant]:
+    by_tag = collections.defaultdict(list)
+    for number in run.spared:
+        for one in run.lists[number]:
+            if one.kind == Kind.CANCEL:
+                by_tag[number, one.channel, one.tag].append(one)
+    taken_along = next(
+        later
+        for (number, channel, tag), (cancel, *more) in by_tag.items()
+        for target, *rest in [run.lists[number][cancel.refers_to : cancel.index]]
+        if target.kind == Kind.RECEIVE
+        and target.code == Code.cancelled
+        and all(other.called_at > target.queued_at for other in more)
+        for later in rest
+        if (later.kind, later.channel, later.tag) == (Kind.RECEIVE, channel, tag)
+        and (later.ranks, later.detail) == (target.ranks, target.detail)
+    )
+    return [("a receive that a cancel spared", "a cancel that wins", put(taken_along, code=0))]
+
+
 def plants_in_processes(run: Records) -> list[Plant]:
     heir = [header for header in run.headers.values() if header.rank == run.dead.rank][-1]
     healthy, other = run.headers[run.spared[0]], run.headers[run.spared[-1]]
@@ -204,6 +225,7 @@ def plants_in_processes(run: Records) -> list[Plant]:
             "nothing from an old",
             put(heir, joined_at=run.dead.joined_at),
         ),
+        ("a replacement that gave up", "a replacement joins", put(heir, joined_at=0)),
         ("a generation used twice", "the generation rises", put(heir, generation=0)),
         ("a healthy peer lost", "no healthy peer", put(loss, peer=other.rank)),
         ("the early budget exceeded", "early bytes", put(healthy, early_peak=1 << 40)),
@@ -234,7 +256,8 @@ def the_checker_catches_planted_records() -> str:
     breaches, _ = job.check()
     need(not breaches, f"the run itself fails: {breaches[:1]}")
     run = Records(job)
-    plants = plants_in_messages(run) + plants_in_outcomes(run) + plants_in_processes(run)
+    kinds = plants_in_messages, plants_in_outcomes, plants_in_cancels, plants_in_processes
+    plants = [plant for kind in kinds for plant in kind(run)]
     caught = 0
     for what, rule, edits in plants:
         undo = apply(edits)

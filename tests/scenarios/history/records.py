@@ -12,6 +12,7 @@ class Kind(enum.IntEnum):
     MESSAGE = 3
     SUBSCRIPTION = 5
     DRAIN = 7
+    CANCEL = 8
     EVENT = 11
     BARRIER = 12
     ALLREDUCE = 13
@@ -29,7 +30,8 @@ class Record(ctypes.Structure):
         *_fields(c_uint64, "ranks tag detail size size_got"),
         *_fields(c_int64, "called_at returned_at queued_at ready_at"),
         *_fields(c_uint64, "queue_place payload_id"),
-        ("rest", c_uint64 * 3),
+        *_fields(c_uint32, "refers_to priority"),
+        ("rest", c_uint64 * 2),
     )
 
 

@@ -21,13 +21,24 @@ Incarnation read_incarnation(u32 id, const std::string& path) {
 
 }  // namespace
 
+/// A barrier is queued at once, but an event only when the progress thread ends its turn. The
+/// transfers that a loss fails are queued with its event, and say when they failed.
+i64 Incarnation::happened_at(const Record& event) const {
+  const auto failed = std::ranges::find_if(records, [&](const Record& record) {
+    return record.queued_at == event.queued_at && record.peer == event.peer &&
+           record.is_transfer() && record.ended_with(ErrorCode::peer_lost, ErrorCode::peer_left);
+  });
+  return failed == records.end() ? event.queued_at : failed->ready_at;
+}
+
 bool Incarnation::saw_gone(u32 peer, i64 from, i64 to) const {
   const i64 latest = to + 50 * millisecond;
   i64 gone_since = never;
   for (const Record* const event : events) {
     if (event->peer != peer) continue;
     if (event->event != Event::readmitted) {
-      gone_since = std::min(gone_since, event->queued_at);
+      const bool is_in_doubt = gone_since == never && event->queued_at > latest;
+      gone_since = std::min(gone_since, is_in_doubt ? happened_at(*event) : event->queued_at);
     } else if (gone_since <= latest && event->queued_at >= from) {
       return true;
     } else {

@@ -29,6 +29,7 @@ struct Incarnation {
   [[nodiscard]] bool began_closing_before(i64 time) const {
     return header->close_began_at != 0 && header->close_began_at < time;
   }
+  [[nodiscard]] i64 happened_at(const Record& event) const;
   /// Whether its own events say that the peer was not live at some moment between the two times.
   [[nodiscard]] bool saw_gone(u32 peer, i64 from, i64 to) const;
 };
