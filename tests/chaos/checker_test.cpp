@@ -1,6 +1,4 @@
-#include <gmock/gmock.h>
-
-#include "tests/chaos/story.hpp"
+#include "tests/chaos/checker_fixture.hpp"
 
 namespace landfall::chaos {
 namespace {
@@ -8,26 +6,6 @@ namespace {
 using Kind = Fault::Kind;
 using testing::ElementsAre;
 using testing::IsEmpty;
-
-/// Most tests first show that a history passes, then doctor it and name the one rule that breaks.
-class Checker : public testing::Test, public Story {
- protected:
-  void passes() const { EXPECT_THAT(broken_rules(), IsEmpty()); }
-  void breaks(const std::string& rule) const { EXPECT_THAT(broken_rules(), ElementsAre(rule)); }
-
-  static void fail(Operation& operation, ErrorCode code, double seconds) {
-    operation.code = code;
-    operation.delivery = Delivery::unknown;
-    operation.ready_us = at(seconds);
-  }
-
-  /// Ranks 0 and 1 are cut off from 10 to 22 s, lose each other at 16 s and meet again at 23 s.
-  void long_cut() {
-    fault(Kind::cut, 0, 10, 22, only(1));
-    apart(0, 1, 16, 23);
-    apart(1, 0, 16, 23);
-  }
-};
 
 TEST_F(Checker, CallbackRunsTwiceOrNever) {
   Operation& wait = post(0, Call::on_room, 0, 99, 99.5);
@@ -228,7 +206,7 @@ TEST_F(Checker, OldProcessIsHeardByARankThatReachesItAndNobodyWhoKnowsBetter) {
 }
 
 TEST_F(Checker, OnlyOneEndOfASessionLearnsOfItsLoss) {
-  fault(Kind::cut, 0, 10, 18, only(1));
+  fault(Kind::cut, 0, 10, 18);
   apart(0, 1, 17.5, 30);
   apart(1, 0, 27, 30);
   Operation& receive = post(1, Call::receive, 0, 15, 27, ErrorCode::peer_lost);
@@ -353,7 +331,7 @@ TEST_F(Checker, CloseHangs) {
 }
 
 TEST_F(Checker, AReadmissionThatTimesOutAtThePeerExcusesNoLoss) {
-  fault(Kind::cut, 0, 10, 22, only(1));
+  fault(Kind::cut, 0, 10, 22);
   apart(0, 1, 16, 22.1);
   apart(1, 0, 16, 23);
   post(0, Call::readmit, 1, 16.5, 22.1);
@@ -361,47 +339,6 @@ TEST_F(Checker, AReadmissionThatTimesOutAtThePeerExcusesNoLoss) {
   passes();
   apart(0, 1, 22.8, 23);
   breaks("healthy_pair");
-}
-
-TEST_F(Checker, MessageSitsOutAFaultOfSingleConnections) {
-  fault(Kind::firewall, 0, 10, 24, only(1));
-  const auto [send, receive] = transfer(0, 1, 11, 20.9);
-  passes();
-  receive.ready_us = at(24);
-  send.ready_us = at(24.01);
-  breaks("no_stall");
-  receive.posted_us = at(15);
-  passes();
-}
-
-TEST_F(Checker, MessageStaysStuckAfterSuchAFault) {
-  fault(Kind::sever, 1, 10, 11, only(0));
-  transfer(0, 2, 9, 22);
-  passes();
-  transfer(0, 1, 9, 22);
-  breaks("no_stall");
-}
-
-TEST_F(Checker, TheEndOfSuchAFaultIsProgressOnlyForWhatTakesSeveralSteps) {
-  fault(Kind::firewall, 0, 10, 19, only(1));
-  const auto tile = transfer(0, 1, 10, 27);
-  const auto record = transfer(0, 1, 10.5, 27.1);
-  breaks("no_stall");
-  tile.send.size = tile.receive.size = 1 << 20;
-  passes();
-  record.send.tag = record.receive.tag = 1;
-  breaks("no_stall");
-}
-
-TEST_F(Checker, OnlyTilesAreProgressForATile) {
-  fault(Kind::firewall, 0, 10, 24, only(1));
-  const auto tile = transfer(0, 1, 11, 24);
-  tile.send.size = tile.receive.size = 1 << 20;
-  const auto other = transfer(0, 1, 16, 17);
-  other.send.tag = other.receive.tag = 1;
-  breaks("no_stall");
-  other.send.size = other.receive.size = 1 << 20;
-  passes();
 }
 
 TEST_F(Checker, OperationSitsOutALongCutWithResets) {
@@ -418,7 +355,7 @@ TEST_F(Checker, ShortFaultOfSingleConnectionsLosesAPeer) {
 
 TEST_F(Checker, ALongerTimeoutAllowsLaterErrorsAndFewerLosses) {
   set_timeout(30'000);
-  fault(Kind::cut, 0, 10, 22, only(1));
+  fault(Kind::cut, 0, 10, 22);
   transfer(0, 1, 11, 22.5);
   passes();
   apart(0, 1, 23, 24);
@@ -452,7 +389,7 @@ TEST_F(Checker, HiccupsThatAddUpMayLoseAPeer) {
 }
 
 TEST_F(Checker, OneBadLinkEvictsARankElsewhere) {
-  long_cut();
+  long_cut(0);
   apart(2, 1, 16, 23);
   breaks("healthy_pair");
 }

@@ -55,8 +55,9 @@ class Story {
     fault(Fault::Kind::kill, processes_[process].rank, seconds, seconds);
   }
 
-  void fault(Fault::Kind kind, Rank rank, double from, double to, RankSet others = 0) {
+  Fault& fault(Fault::Kind kind, Rank rank, double from, double to, RankSet others = 0) {
     faults_.push_back({kind, only(rank), others == 0 ? ~only(rank) : others, at(from), at(to)});
+    return faults_.back();
   }
 
   void note(std::size_t process, Happening kind, Rank peer, double seconds,
@@ -72,6 +73,16 @@ class Story {
   }
 
   void sample(std::size_t process, Sample sample) { processes_[process].samples.push_back(sample); }
+
+  /// A turn of its worker, before which that had run all that was queued.
+  void late(std::size_t process, double from, double to) {
+    processes_[process].turns.push_back({at(from), at(from), at(to)});
+  }
+
+  /// More of a tile has arrived.
+  void grow(std::size_t process, Rank source, double seconds) {
+    processes_[process].growths.push_back({at(seconds), source, 1 << 20});
+  }
 
   Operation& post(std::size_t process, Call call, Rank peer, double from, double to,
                   ErrorCode code = ErrorCode::ok) {
@@ -119,15 +130,16 @@ class Story {
     std::deque<Operation> operations{};
     std::vector<Note> notes{};
     std::vector<Sample> samples{};
+    std::vector<Turn> turns{};
+    std::vector<Growth> growths{};
     bool ended = false;
   };
 
   static Life life_of(const Process& process) {
-    Life life{process.rank,
-              process.number,
-              {process.operations.begin(), process.operations.end()},
-              process.notes,
-              process.samples};
+    Life life{
+        process.rank,   process.number,  {process.operations.begin(), process.operations.end()},
+        process.notes,  process.samples, process.turns,
+        process.growths};
     const auto order_at = [](Micros time_us) {
       return static_cast<std::uint32_t>(time_us - at(0));
     };

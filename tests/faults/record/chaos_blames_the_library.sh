@@ -2,7 +2,6 @@
 # shellcheck disable=SC2086  # Lists of words are split on purpose.
 # `landfall chaos` on one core, where its own workers fall behind. It must not report their lateness as `no_hang` or `sticky_failure`.
 # Saying that the machine is too small for the load is fine. The control has a twentieth of the load.
-# Known issue: it reported no_hang .*sticky_failure
 # Heavy: it keeps a core busy for over a minute.
 source "$(dirname "$0")/lib.sh"
 [[ ${CONTROL:-0} == 0 ]] && load= || load="--messages 1000 --bytes 15000000"

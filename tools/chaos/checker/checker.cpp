@@ -1,5 +1,7 @@
 #include "chaos/checker/checker.hpp"
 
+#include <algorithm>
+
 #include "chaos/checker/inquiry.hpp"
 
 namespace landfall::chaos {
@@ -20,9 +22,17 @@ std::uint64_t Verdict::violations() const {
 Verdict judge(const History& history, Leeway leeway) {
   Inquiry inquiry(history, leeway);
   inquiry.verdict.faults = history.faults.size();
-  for (const Life& life : history.lives) inquiry.verdict.operations += life.operations.size();
-  for (const auto check : {check_completions, check_delivery, check_order, check_collectives,
-                           check_gets, check_deadlines, check_stalls, check_losses, check_lives}) {
+  for (const Life& life : history.lives) {
+    inquiry.verdict.operations += life.operations.size();
+    for (const Turn& turn : life.turns) {
+      inquiry.verdict.slowest_turn_us =
+          std::max(inquiry.verdict.slowest_turn_us,
+                   time_outside(inquiry.timeline.pauses(life), turn.start_us, turn.end_us));
+    }
+  }
+  for (const auto check :
+       {check_completions, check_delivery, check_order, check_collectives, check_gets,
+        check_deadlines, check_hangs, check_stalls, check_losses, check_lives}) {
     check(inquiry);
   }
   return std::move(inquiry.verdict);

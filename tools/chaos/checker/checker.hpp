@@ -21,6 +21,8 @@ struct Verdict {
   std::uint64_t faults = 0;
   Micros slowest_error_us = 0;
   std::string slowest_error{};
+  Micros slowest_turn_us = 0;  ///< The longest that a worker took for one pass through its queue.
+  std::uint64_t unjudged_waits = 0;  ///< They were too long, but a late worker accounts for that.
   std::map<std::string, Breach> breaches{};  ///< By the rule's name.
 
   [[nodiscard]] std::uint64_t violations() const;

@@ -56,7 +56,7 @@ bool was_told(const Inquiry& inquiry, Posted posted, Happening kind) {
       told &= ~only(note.peer);
   }
   const bool died_first =
-      life.first(Happening::closing) == nullptr && in_time(inquiry.timeline.last_heard_us(life));
+      life.first(Happening::closing) == nullptr && in_time(inquiry.timeline.recorded_us(life));
   const bool closed_first = in_time(life.time_of(Happening::closing));
   return (told & suspects) != 0 || died_first || closed_first;
 }

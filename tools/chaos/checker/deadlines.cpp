@@ -10,39 +10,16 @@ namespace {
 
 /// "At once", with room for a busy machine.
 constexpr Micros at_once_us = second;
-constexpr std::uint32_t large_bytes = 32 << 10;
-
-/// `on_room` names no rank, but waits for copies to any.
-RankSet awaited_ranks(Posted posted) {
-  return posted->kind == Call::on_room ? ~RankSet{0} : posted->peers;
-}
-
-/// Gathered once, since a soak has thousands of lives.
-struct NotableSends {
-  explicit NotableSends(const Inquiry& inquiry) {
-    for (const auto& [message, send] : inquiry.sends) {
-      if (inquiry.slowest_bytes_per_second != 0 && send->size >= large_bytes)
-        large.push_back(send.operation);
-      if (send->ok()) continue;
-      for (const Rank destination : ranks_in(send->peers)) failed_to[destination].push_back(send);
-    }
-  }
-
-  std::vector<const Operation*> large;
-  std::map<Rank, std::vector<Posted>> failed_to;
-};
 
 class DeadlineCheck {
  public:
-  DeadlineCheck(Inquiry& inquiry, NotableSends& sends, const Life& life)
+  DeadlineCheck(Inquiry& inquiry, const std::vector<Posted>& failed_sends, const Life& life)
       : inquiry_(inquiry),
         life_(life),
         pauses_(inquiry.timeline.pauses(life)),
-        large_sends_(sends.large),
-        failed_sends_(sends.failed_to[life.rank]) {
+        failed_sends_(failed_sends) {
     for (Rank peer = 0; peer <= inquiry.history.lives.back().rank; ++peer) {
       outages_.push_back(inquiry.timeline.outages(life, peer));
-      disturbances_.push_back(inquiry.timeline.disturbances(life, peer));
       not_awaiting_.push_back(pauses_and_absences(peer));
     }
     add_sessions_ended_by_peers();
@@ -50,19 +27,27 @@ class DeadlineCheck {
 
   void check(const Operation& operation) {
     const Posted posted{&life_, &operation};
-    const Micros end_us =
-        operation.done() ? operation.ready_us : inquiry_.timeline.last_heard_us(life_);
+    const Micros end_us = inquiry_.end_us(posted);
     const Micros took_us = end_us - operation.posted_us;
     if (operation.kind == Call::refused || (operation.ok() && took_us < error_deadline_us)) return;
     if (operation.expected == ErrorCode::peer_lost &&
         time_outside(pauses_, operation.posted_us, end_us) > at_once_us) {
       inquiry_.violation("sticky_failure", posted, "its peer was lost, so it had to fail at once");
     }
-    check_outages(posted, end_us);
-    if (took_us > hang_us && (operation.style & standing) == 0) check_hang(posted, end_us);
+    const bool has_steps =
+        is_collective(operation) || operation.kind == Call::get || (operation.style & offered) != 0;
+    check_outages(posted, has_steps ? cause_queued_us(end_us) : end_us);
   }
 
  private:
+  /// A collective, a get or an offer ends in a step that the worker runs. If the worker was late,
+  /// this is when the step that it ran at `time_us` may have entered its queue.
+  [[nodiscard]] Micros cause_queued_us(Micros time_us) const {
+    const auto turn = std::ranges::lower_bound(life_.turns, time_us, {}, &Turn::end_us);
+    const bool was_late = turn != life_.turns.end() && turn->start_us <= time_us && turn->is_late();
+    return was_late ? turn->recorded_us : time_us;
+  }
+
   /// Loss is mutual: a peer that has lost this process answers nothing more, whatever the network.
   void add_sessions_ended_by_peers() {
     const Note* joined = life_.first(Happening::joined);
@@ -145,7 +130,6 @@ class DeadlineCheck {
           continue;
         if (names_the_replacement(posted, peer, outage) || (outage.clean && has_other_sources))
           continue;
-        if (outage.is_of_a_link && has_other_sources) continue;
         // A readmit that is pending when the replacement comes goes on to meet it.
         const Micros over_us =
             posted->kind == Call::readmit ? outage.replaced_us : involves_until_us(posted, peer);
@@ -172,68 +156,25 @@ class DeadlineCheck {
     }
   }
 
-  /// A half-arrived message from anyone holds its room in a subscription until that sender is lost.
-  void add_rivals_troubles(std::vector<Span>& spans, Posted send) {
-    auto [known, is_new] = rivals_troubles_.try_emplace(send->peers);
-    for (const Life& receiver : inquiry_.history.lives) {
-      if (!is_new || !has(send->peers, receiver.rank)) continue;
-      for (Rank rival = 0; rival < outages_.size(); ++rival) {
-        for (const Outage& outage : inquiry_.timeline.outages(receiver, rival)) {
-          if (outage.clean) continue;
-          known->second.push_back(
-              {outage.start_us,
-               std::min(outage.end_us, outage.start_us + inquiry_.timeline.deadline_us())});
-        }
-      }
-    }
-    std::ranges::copy(known->second, std::back_inserter(spans));
-  }
-
-  /// What the large messages that were under way at its receiving end could have cost an operation.
-  [[nodiscard]] Micros time_on_the_link_us(Posted posted, Micros end_us) const {
-    if (inquiry_.slowest_bytes_per_second == 0) return 0;
-    const RankSet receivers =
-        posted->kind == Call::receive ? only(life_.rank) : awaited_ranks(posted);
-    std::uint64_t bytes = 0;
-    for (const Operation* send : large_sends_) {
-      const bool overlaps =
-          send->posted_us < end_us && (!send->done() || send->ready_us > posted->posted_us);
-      if (overlaps && (send->peers & receivers) != 0) bytes += send->size;
-    }
-    return static_cast<Micros>(bytes * second / inquiry_.slowest_bytes_per_second);
-  }
-
-  void check_hang(Posted posted, Micros end_us) {
-    std::vector<Span> spans = pauses_;
-    for (const Rank peer : known_ranks_in(awaited_ranks(posted))) {
-      std::ranges::copy(disturbances_[peer], std::back_inserter(spans));
-    }
-    if ((posted->style & subscribed) != 0) add_rivals_troubles(spans, posted);
-    const Micros calm_us = time_outside(joined(spans), posted->posted_us, end_us);
-    if (calm_us <= hang_us || calm_us <= hang_us + time_on_the_link_us(posted, end_us)) return;
-    inquiry_.violation(
-        "no_hang", posted,
-        fmt::format("it was pending for {:.1f} s in which no fault touched its ranks",
-                    in_seconds(calm_us)));
-  }
-
   Inquiry& inquiry_;
   const Life& life_;
   std::vector<Span> pauses_;
-  std::vector<std::vector<Outage>> outages_;  // These three are indexed by peer.
-  std::vector<std::vector<Span>> disturbances_;
+  std::vector<std::vector<Outage>> outages_;  // These two are indexed by peer.
   std::vector<std::vector<Span>> not_awaiting_;
-  std::map<RankSet, std::vector<Span>> rivals_troubles_;
-  const std::vector<const Operation*>& large_sends_;
   const std::vector<Posted>& failed_sends_;  ///< To this rank.
 };
 
 }  // namespace
 
 void check_deadlines(Inquiry& inquiry) {
-  NotableSends sends(inquiry);
+  // Gathered once, since a soak has thousands of lives.
+  std::map<Rank, std::vector<Posted>> failed_to;
+  for (const auto& [message, send] : inquiry.sends) {
+    if (send->ok()) continue;
+    for (const Rank destination : ranks_in(send->peers)) failed_to[destination].push_back(send);
+  }
   for (const Life& life : inquiry.history.lives) {
-    DeadlineCheck deadlines(inquiry, sends, life);
+    DeadlineCheck deadlines(inquiry, failed_to[life.rank], life);
     for (const Operation& operation : life.operations) deadlines.check(operation);
   }
 }

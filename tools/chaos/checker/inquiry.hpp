@@ -37,6 +37,11 @@ class Inquiry {
   void violation(std::string_view rule, Micros at_us, std::string account);
   void violation(std::string_view rule, Posted posted, std::string_view account);
 
+  /// When it completed, or else the last time at which it is known to have been pending.
+  [[nodiscard]] Micros end_us(Posted posted) const {
+    return posted->done() ? posted->ready_us : timeline.recorded_us(*posted.life);
+  }
+
   /// As seconds into the run.
   [[nodiscard]] std::string describe(Micros time_us) const;
   [[nodiscard]] static std::string describe(const Life& life);
@@ -69,9 +74,10 @@ void check_order(Inquiry& inquiry);
 void check_collectives(Inquiry& inquiry);
 /// Each get against the publish of the block that it was given.
 void check_gets(Inquiry& inquiry);
-/// Errors come in time, and nothing hangs.
+/// Errors come in time.
 void check_deadlines(Inquiry& inquiry);
-/// Messages move or fail while some connections are harmed.
+void check_hangs(Inquiry& inquiry);
+/// Messages move or fail while their link is harmed.
 void check_stalls(Inquiry& inquiry);
 /// Each loss has a cause, and a pair that can meet again does.
 void check_losses(Inquiry& inquiry);

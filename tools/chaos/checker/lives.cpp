@@ -42,7 +42,7 @@ void check_ending(Inquiry& inquiry, const Life& life) {
 /// The time for which `life` ran after `fenced_us`, in reach of one rank that knew better.
 Micros time_to_be_told_us(const Inquiry& inquiry, const Life& life, Micros fenced_us) {
   const Timeline& timeline = inquiry.timeline;
-  const Micros until_us = std::min(life.time_of(Happening::replaced), timeline.last_heard_us(life));
+  const Micros until_us = std::min(life.time_of(Happening::replaced), timeline.recorded_us(life));
   if (until_us <= fenced_us) return 0;
   Micros longest_us = 0;
   for (const Life& other : inquiry.history.lives) {

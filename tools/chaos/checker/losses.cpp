@@ -8,7 +8,7 @@ namespace landfall::chaos {
 namespace {
 
 bool follows_a_fault(const Inquiry& inquiry, const Life& life, const Note& loss) {
-  const std::vector<Span> spans = inquiry.timeline.disturbances(life, loss.peer);
+  const std::vector<Span>& spans = inquiry.timeline.disturbances(life, loss.peer);
   return std::ranges::any_of(spans, [&](const Span& span) {
     return loss.at_us + inquiry.clock_error_us >= span.excuses_from_us &&
            time_outside(spans, span.end_us, loss.at_us) <= inquiry.timeline.deadline_us() &&
@@ -75,15 +75,23 @@ void check_departure(Inquiry& inquiry, const Life& life, const Note& left) {
 void check_reunion(Inquiry& inquiry, const Life& life, const Note& parting) {
   const Timeline& timeline = inquiry.timeline;
   const Micros until_us = std::min({readmitted_us(life, parting.peer, parting.at_us),
-                                    timeline.last_heard_us(life), timeline.fenced_us(life)});
+                                    timeline.recorded_us(life), timeline.fenced_us(life)});
   if (until_us - parting.at_us <= hang_us) return;
-  const std::vector<Span> spans = timeline.disturbances(life, parting.peer);
   for (const Life& other : inquiry.history.lives) {
     if (other.rank != parting.peer) continue;
-    const Micros calm_us = time_outside(
-        spans, std::max(parting.at_us, other.time_of(Happening::joined)),
-        std::min({until_us, timeline.last_heard_us(other), timeline.fenced_us(other)}));
-    if (calm_us <= hang_us) continue;
+    const Micros start_us = std::max(parting.at_us, other.time_of(Happening::joined));
+    const Micros end_us =
+        std::min({until_us, timeline.last_heard_us(other), timeline.fenced_us(other)});
+    std::vector<Span> spans = timeline.disturbances(life, parting.peer);
+    if (time_outside(spans, start_us, end_us) <= hang_us) continue;
+    // Each end asks from its worker.
+    append(spans, timeline.lateness(life));
+    append(spans, timeline.lateness(other));
+    const Micros calm_us = time_outside(joined(spans), start_us, end_us);
+    if (calm_us <= hang_us) {
+      ++inquiry.verdict.unjudged_waits;
+      continue;
+    }
     inquiry.violation(
         "readmission", parting.at_us,
         fmt::format("{} parted from rank {} at {}, and was still apart from {} after "

@@ -1,82 +1,136 @@
-// A fault of single connections may doom nothing, so no error can be demanded. But a message whose
-// two ends are posted must move or fail.
+// A fault of the network may doom nothing, so no error can be demanded. But a message that its
+// receiver is ready for must move or fail, and where there is a detour it must move.
 
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
 
-#include "chaos/checker/inquiry.hpp"
+#include "chaos/checker/waits.hpp"
+#include "chaos/record/tags.hpp"
 
 namespace landfall::chaos {
 namespace {
 
-/// A larger message may have to be pulled.
-constexpr std::uint32_t surely_a_record_bytes = 128 << 10;
 /// Larger than any record of the workload.
 constexpr std::uint32_t tile_bytes = 256 << 10;
-/// No process of the workload announces a message of this size before it sends it.
-constexpr std::uint32_t one_step_bytes = 1 << 10;
-/// For the round trips that follow progress, when a full budget has made it announce one after all.
+/// For the round trips between the end of a fault and the first bytes that the records can show.
 constexpr Micros time_to_finish_us = second;
 
-/// The receives that one process has had from one rank.
-using Arrivals = std::vector<const Operation*>;
+/// A message has arrived, or more of one has.
+struct Progress {
+  Micros at_us = 0;
+  std::uint32_t size = 0;
+  const Operation* arrival = nullptr;
 
-/// Records can go on passing beside a tile that is stuck, so they are no progress for it.
-bool shows_progress(const Operation& arrival, const Operation& send) {
-  const std::uint32_t least = send.size <= tile_bytes ? surely_a_record_bytes : tile_bytes;
-  return send.size <= surely_a_record_bytes || arrival.size > least ||
-         (arrival.tag == send.tag && arrival.channel == send.channel);
-}
+  /// Records can go on passing beside a tile that is stuck, so they are no progress for it.
+  [[nodiscard]] bool counts_for(const Operation& send) const {
+    const std::uint32_t least = send.size <= tile_bytes ? surely_a_record_bytes : tile_bytes;
+    return send.size <= surely_a_record_bytes || size > least ||
+           (arrival != nullptr && arrival->tag == send.tag && arrival->channel == send.channel);
+  }
+};
 
 class StallCheck {
  public:
-  explicit StallCheck(Inquiry& inquiry) : inquiry_(inquiry) {
-    inquiry.for_each_operation([&](Posted posted) {
-      if (posted->kind == Call::receive && posted->ok())
-        arrivals_[{posted.life, posted->peer}].push_back(posted.operation);
-    });
+  explicit StallCheck(Inquiry& inquiry)
+      : inquiry_(inquiry), timeline_(inquiry.timeline), waits_(inquiry) {
+    for (const Life& life : inquiry.history.lives) {
+      for (const Operation& each : life.operations) {
+        if (each.kind == Call::receive && each.ok())
+          progress_[{&life, each.peer}].push_back({each.ready_us, each.size, &each});
+      }
+      for (const Growth& growth : life.growths)
+        progress_[{&life, growth.source}].push_back({growth.at_us, growth.size});
+    }
+    for (auto& [pair, steps] : progress_) std::ranges::sort(steps, {}, &Progress::at_us);
   }
 
-  void check(Posted send, Posted receive) {
-    const Micros from_us = std::max(send->posted_us, receive->posted_us);
-    const Micros until_us = receive->ok() ? end_of(send) : std::min(end_of(send), end_of(receive));
-    if (until_us - from_us <= limit_us()) return;
+  void check(Posted send) {
+    if (inquiry_.end_us(send) - send->posted_us <= longest_search_us) return;
+    const Posted receive = waits_.other_half(send);
+    const Life* const receiver = receive.life != nullptr ? receive.life : receiver_of(send);
+    if (receiver == nullptr) return;
+    const Micros until_us =
+        std::min(inquiry_.end_us(send), receive.life != nullptr && !receive->ok()
+                                            ? inquiry_.end_us(receive)
+                                            : timeline_.recorded_us(*receiver));
+    const Micros met_us = waits_.met_us(send);
+    if (met_us != never) check_wait({send, receiver, {met_us, until_us}});
+    if (send->tag != plan_tag && !is_service(send->tag)) return;
+    std::vector<Span> unready = waits_.rivals_troubles(send);
+    append(unready, timeline_.lateness(*receiver));
+    check_wait({send, receiver, {send->posted_us, std::min(met_us, until_us)}, joined(unready)});
+  }
+
+ private:
+  struct Wait {
+    Posted send;
+    const Life* receiver = nullptr;
+    Span span;
+    std::vector<Span> unready{};  ///< When a service may have had no place for the message.
+  };
+
+  /// The process that held the rank when `send` was posted.
+  [[nodiscard]] const Life* receiver_of(Posted send) const {
+    const auto life = std::ranges::find_if(inquiry_.history.lives, [&](const Life& each) {
+      return has(send->peers, each.rank) && each.time_of(Happening::joined) <= send->posted_us &&
+             send->posted_us < timeline_.fenced_us(each);
+    });
+    return life == inquiry_.history.lives.end() ? nullptr : &*life;
+  }
+
+  void check_wait(const Wait& wait) {
+    if (wait.span.end_us - wait.span.start_us <= longest_search_us) return;
     for (const Fault& fault : inquiry_.history.faults) {
-      if (!fault.may_stall() || !fault.lies_between(send.life->rank, receive.life->rank)) {
+      if (!fault.may_stall() || !fault.lies_between(wait.send.life->rank, wait.receiver->rank))
         continue;
-      }
-      Micros quiet_since_us = std::max(from_us, fault.start_us);
-      std::vector<Span> spans = interruptions(send, receive, until_us);
-      // The fault's end lets announcements and chunks through, which the records cannot show.
-      if (!goes_in_one_step(send, fault.end_us)) spans.push_back({fault.end_us, fault.end_us});
-      for (const Span& span : joined(spans)) {
-        if (quiet_since_us > fault.end_us || quiet_since_us >= until_us) break;
-        const Micros quiet_us = span.start_us - quiet_since_us;
-        const Micros finish_us = span.start_us > fault.end_us
-                                     ? std::min(time_to_finish_us, fault.end_us - quiet_since_us)
-                                     : 0;
-        if (quiet_us > limit_us() + time_on_the_link_us(send) + finish_us) {
-          return inquiry_.violation(
-              "no_stall", send,
-              fmt::format("its receive was posted, but it neither moved nor failed for {:.1f} s "
-                          "from {}, after a {} ({})",
-                          in_seconds(quiet_us), inquiry_.describe(quiet_since_us),
-                          name_of(fault.kind), fault.detail));
+      Micros quiet_since_us = std::max(wait.span.start_us, fault.start_us + fault.ramp_us);
+      if (quiet_since_us > std::min(fault.end_us, wait.span.end_us)) continue;
+      for (const Span& span : interruptions(wait)) {
+        if (quiet_since_us > fault.end_us) break;
+        if (span.start_us - quiet_since_us > longest_search_us &&
+            reports(wait, fault, {quiet_since_us, span.start_us})) {
+          return;
         }
         quiet_since_us = std::max(quiet_since_us, span.end_us);
       }
     }
   }
 
- private:
-  [[nodiscard]] Micros limit_us() const {
-    return inquiry_.timeline.deadline_us() + inquiry_.clock_error_us;
+  bool reports(const Wait& wait, const Fault& fault, Span quiet) {
+    const Micros quiet_us = time_outside(wait.unready, quiet.start_us, quiet.end_us);
+    const Micros finish_us = quiet.end_us > fault.end_us
+                                 ? std::min(time_to_finish_us, fault.end_us - quiet.start_us)
+                                 : 0;
+    const Micros allowed_us = finish_us + time_on_the_link_us(wait.send) + inquiry_.clock_error_us;
+    const bool is_stall = quiet_us > timeline_.deadline_us() + allowed_us;
+    if (!is_stall && quiet_us <= time_for_a_detour_us(wait, fault, quiet) + allowed_us)
+      return false;
+    inquiry_.violation(
+        is_stall ? "no_stall" : "takes_a_detour", wait.send,
+        fmt::format("its receiver was ready, but it neither moved nor failed for {:.1f} s from {}, "
+                    "after a {}{}",
+                    in_seconds(quiet_us), inquiry_.describe(quiet.start_us), name_of(fault.kind),
+                    fault.detail.empty() ? "" : " (" + fault.detail + ")"));
+    return true;
   }
 
-  [[nodiscard]] Micros end_of(Posted posted) const {
-    return posted->done() ? posted->ready_us : inquiry_.timeline.last_heard_us(*posted.life);
+  /// `never` unless there surely was one. Any other fault may take away the relay that the pair
+  /// had chosen, and a search on busy hosts may pass it over, so these allow for a second search.
+  [[nodiscard]] Micros time_for_a_detour_us(const Wait& wait, const Fault& fault,
+                                            Span quiet) const {
+    if (fault.harms_some_connections() ||
+        !timeline_.surely_had_a_route(wait.send.life->rank, wait.receiver->rank, quiet)) {
+      return never;
+    }
+    const bool may_search_again =
+        overlaps(timeline_.lateness(*wait.send.life), quiet.start_us, quiet.end_us) ||
+        overlaps(timeline_.lateness(*wait.receiver), quiet.start_us, quiet.end_us) ||
+        std::ranges::any_of(inquiry_.history.faults, [&](const Fault& other) {
+          return quiet.start_us < other.start_us && other.start_us < quiet.end_us;
+        });
+    return longest_search_us + (may_search_again ? usual_search_us : 0);
   }
 
   [[nodiscard]] Micros time_on_the_link_us(Posted send) const {
@@ -84,44 +138,71 @@ class StallCheck {
     return rate == 0 ? 0 : static_cast<Micros>(std::uint64_t{send->size} * second / rate);
   }
 
-  /// Whether that holds for the message, and for all that it waits behind at that time.
-  [[nodiscard]] bool goes_in_one_step(Posted send, Micros at_us) const {
-    return std::ranges::none_of(send.life->operations, [&](const Operation& other) {
-      return other.size > one_step_bytes && other.peer == send->peer && other.tag == send->tag &&
-             other.channel == send->channel && other.posted_us <= send->posted_us &&
-             end_of({send.life, &other}) > at_us;
-    });
-  }
-
-  /// What starts the count again: progress, and what other rules judge. And the end of the wait.
-  std::vector<Span> interruptions(Posted send, Posted receive, Micros until_us) {
-    std::vector<Span> spans{{until_us, never}};
-    for (const Operation* arrival : arrivals_[{receive.life, send.life->rank}]) {
-      if (shows_progress(*arrival, *send.operation))
-        spans.push_back({arrival->ready_us, arrival->ready_us});
+  /// What starts the count again: progress, and what `error_deadline` judges. And the wait's end.
+  std::vector<Span> interruptions(const Wait& wait) {
+    const Life* const sender = wait.send.life;
+    std::vector<Span> spans{{wait.span.end_us, never}};
+    const std::vector<Progress>& steps = progress_[{wait.receiver, sender->rank}];
+    for (auto step = std::ranges::lower_bound(steps, wait.span.start_us, {}, &Progress::at_us);
+         step != steps.end() && step->at_us < wait.span.end_us; ++step) {
+      if (step->counts_for(*wait.send.operation)) spans.push_back({step->at_us, step->at_us});
     }
-    for (const auto& [one, other] : {std::pair(send, receive), std::pair(receive, send)}) {
-      for (const Outage& outage : inquiry_.timeline.outages(*one.life, other.life->rank))
-        spans.push_back({outage.start_us, std::min(outage.end_us, outage.replaced_us)});
+    for (const auto& [one, other] :
+         {std::pair(sender, wait.receiver), std::pair(wait.receiver, sender)}) {
+      for (const Outage& outage : timeline_.outages(*one, other->rank)) {
+        // The loss of the last route is a new fault, but the route's return starts nothing again.
+        const Micros end_us = std::min(outage.end_us, outage.replaced_us);
+        const Micros within_us =
+            std::min(end_us, wait.span.end_us) - std::max(outage.start_us, wait.span.start_us);
+        const bool counts =
+            outage.is_cut && within_us <= timeline_.deadline_us() + inquiry_.clock_error_us;
+        spans.push_back({outage.start_us, counts ? outage.start_us : end_us});
+      }
+      spans.push_back({timeline_.successor_started_us(*other), never});
     }
-    return spans;
+    return joined(spans);
   }
 
   Inquiry& inquiry_;
-  std::map<std::pair<const Life*, Rank>, Arrivals> arrivals_;
+  const Timeline& timeline_;
+  Waits waits_;
+  /// By the receiving process and the sending rank, in order of time.
+  std::map<std::pair<const Life*, Rank>, std::vector<Progress>> progress_;
 };
+
+/// It waits for the peer to ask too, so only the time in which both had asked counts.
+void check_readmit(Inquiry& inquiry, Posted readmit, const std::vector<Posted>& answers) {
+  const Timeline& timeline = inquiry.timeline;
+  Micros waited_us = 0;
+  for (const Posted answer : answers) {
+    const Micros start_us = std::max(readmit->posted_us, answer->posted_us);
+    const Micros end_us = std::min(inquiry.end_us(readmit), inquiry.end_us(answer));
+    if (start_us >= end_us) continue;
+    std::vector<Span> pauses = timeline.pauses(*readmit.life);
+    append(pauses, timeline.pauses(*answer.life));
+    waited_us += time_outside(joined(pauses), start_us, end_us);
+  }
+  if (waited_us <= timeline.deadline_us() + inquiry.clock_error_us) return;
+  inquiry.violation(
+      "no_stall", readmit,
+      fmt::format("the peer had asked too, but it neither succeeded nor failed for {:.1f} s",
+                  in_seconds(waited_us)));
+}
 
 }  // namespace
 
 void check_stalls(Inquiry& inquiry) {
   if (std::ranges::none_of(inquiry.history.faults, &Fault::may_stall)) return;
   StallCheck stalls(inquiry);
-  inquiry.for_each_operation([&](Posted receive) {
-    // Those may have been busy with other messages, or have been accepted late.
-    if (receive->kind != Call::receive || (receive->style & (standing | offered | subscribed)) != 0)
-      return;
-    if (const auto send = inquiry.sends.find(receive->message); send != inquiry.sends.end())
-      stalls.check(send->second, receive);
+  std::map<std::pair<RankSet, RankSet>, std::vector<Posted>> readmits;
+  inquiry.for_each_operation([&](Posted posted) {
+    if (posted->kind == Call::send) stalls.check(posted);
+    if (posted->kind == Call::readmit)
+      readmits[{only(posted.life->rank), posted->peers}].push_back(posted);
+  });
+  inquiry.for_each_operation([&](Posted posted) {
+    if (posted->kind == Call::readmit)
+      check_readmit(inquiry, posted, readmits[{posted->peers, only(posted.life->rank)}]);
   });
 }
 

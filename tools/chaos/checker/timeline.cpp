@@ -12,6 +12,7 @@ Micros last_time_in(const Life& life) {
   Micros last_us = 0;
   for (const Note& note : life.notes) last_us = std::max(last_us, note.at_us);
   for (const Sample& sample : life.samples) last_us = std::max(last_us, sample.at_us);
+  if (!life.turns.empty()) last_us = std::max(last_us, life.turns.back().end_us);
   for (const Operation& operation : life.operations) {
     last_us = std::max(last_us, operation.done() ? operation.ready_us : operation.posted_us);
   }
@@ -26,36 +27,22 @@ Micros scaled(Micros figure_us, const Life& life) {
   return figure_us * std::max(timeout_ms, default_timeout_ms) / default_timeout_ms;
 }
 
+bool harms_link(const Fault& fault, Rank a, Rank b) {
+  return fault.lies_between(a, b) &&
+         (fault.is_cut() || fault.harms_some_connections() || fault.kind == Fault::Kind::reset ||
+          fault.kind == Fault::Kind::corrupt);
+}
+
+void add_relay(std::vector<Routes::Relay>& relays, Rank rank, Span runs,
+               const std::vector<Span>& pauses) {
+  for (const Span& pause : pauses) {
+    relays.push_back({rank, {runs.start_us, std::min(runs.end_us, pause.start_us)}});
+    runs.start_us = std::max(runs.start_us, pause.end_us);
+  }
+  relays.push_back({rank, runs});
+}
+
 }  // namespace
-
-std::vector<Span> joined(std::vector<Span> spans, Micros gap_us) {
-  std::ranges::sort(spans, {}, &Span::start_us);
-  std::vector<Span> result;
-  for (const Span& span : spans) {
-    if (result.empty() || span.start_us > result.back().end_us + gap_us) {
-      result.push_back(span);
-      continue;
-    }
-    Span& last = result.back();
-    last.end_us = std::max(last.end_us, span.end_us);
-    last.excuses_from_us = std::min(last.excuses_from_us, span.excuses_from_us);
-  }
-  return result;
-}
-
-Micros time_outside(const std::vector<Span>& spans, Micros start_us, Micros end_us) {
-  Micros outside_us = end_us - start_us;
-  for (const Span& span : spans) {
-    outside_us -=
-        std::max<Micros>(0, std::min(end_us, span.end_us) - std::max(start_us, span.start_us));
-  }
-  return outside_us;
-}
-
-bool overlaps(const std::vector<Span>& spans, Micros start_us, Micros end_us) {
-  return std::ranges::any_of(
-      spans, [&](const Span& span) { return span.start_us < end_us && start_us < span.end_us; });
-}
 
 // From the last, because a process's fate depends on its successor's.
 Timeline::Timeline(const History& history) : history_(history), fates_(history.lives.size()) {
@@ -65,6 +52,32 @@ Timeline::Timeline(const History& history) : history_(history), fates_(history.l
     deadline_us_ = std::max(deadline_us_, scaled(error_deadline_us, life));
     hiccup_us_ = std::min(hiccup_us_, scaled(longest_hiccup_us, life));
   }
+  find_routes();
+}
+
+void Timeline::find_routes() {
+  std::vector<Routes::Relay> sure_relays;
+  std::vector<Routes::Relay> possible_relays;
+  for (const Life& life : history_.lives) {
+    const Fate& fate = fate_of(life);
+    add_relay(sure_relays, life.rank,
+              {life.time_of(Happening::joined),
+               std::min({fate.closing_us, fate.killed_us, fate.successor_started_us})},
+              fate.pauses);
+    add_relay(possible_relays, life.rank,
+              {life.time_of(Happening::started), std::min(fate.closed_us, fate.killed_us)},
+              fate.pauses);
+  }
+  std::vector<Fault> possible_breaks;
+  std::vector<Fault> sure_breaks;
+  for (Fault fault : history_.faults) {
+    if (fault.may_stall() || fault.kind == Fault::Kind::corrupt) possible_breaks.push_back(fault);
+    fault.start_us += fault.ramp_us;
+    fault.end_us -= fault.ramp_us;
+    if (fault.is_cut()) sure_breaks.push_back(fault);
+  }
+  sure_routes_ = Routes(possible_breaks, sure_relays);
+  possible_routes_ = Routes(sure_breaks, possible_relays);
 }
 
 Timeline::Fate Timeline::find_fate(const Life& life) const {
@@ -84,6 +97,10 @@ Timeline::Fate Timeline::find_fate(const Life& life) const {
     if (fault.kind == Fault::Kind::stop) fate.pauses.push_back({fault.start_us, fault.end_us});
   }
   fate.pauses = joined(fate.pauses);
+  for (const Turn& turn : life.turns) {
+    if (turn.is_late()) fate.lateness.push_back({turn.start_us, turn.end_us});
+  }
+  fate.lateness = joined(fate.lateness);
   return fate;
 }
 
@@ -96,19 +113,14 @@ const Life* Timeline::successor(const Life& life) const {
 std::vector<Span> Timeline::link_troubles(Rank a, Rank b) const {
   std::vector<Span> spans;
   for (const Fault& fault : history_.faults) {
-    if (!fault.lies_between(a, b)) continue;
-    if (fault.is_cut() || fault.harms_some_connections() || fault.kind == Fault::Kind::reset ||
-        fault.kind == Fault::Kind::corrupt) {
-      spans.push_back({fault.start_us, fault.end_us});
-    }
+    if (harms_link(fault, a, b)) spans.push_back({fault.start_us, fault.end_us});
   }
   return joined(spans);
 }
 
-std::vector<Span> Timeline::disturbances(const Life& observer, Rank peer) const {
-  std::vector<Span> spans = link_troubles(observer.rank, peer);
-  std::ranges::copy(pauses(observer), std::back_inserter(spans));
-  if (peer == observer.rank) return joined(spans);
+std::vector<Span> Timeline::absences(const Life& observer, Rank peer) const {
+  const std::vector<Span> troubles = link_troubles(observer.rank, peer);
+  std::vector<Span> spans = pauses(observer);
   for (const Life& life : history_.lives) {
     if (life.rank != peer) continue;
     for (const Span& pause : pauses(life)) {
@@ -119,35 +131,58 @@ std::vector<Span> Timeline::disturbances(const Life& observer, Rank peer) const 
     const Micros closing_us = fate_of(life).closing_us;
     const Micros closed_us = std::min(fate_of(life).closed_us, killed_us(life));
     if (closing_us < gone_us && (overlaps(spans, closing_us - repair_us, closed_us) ||
+                                 overlaps(troubles, closing_us - repair_us, closed_us) ||
                                  observer.time_of(Happening::joined) > closing_us)) {
       gone_us = closing_us;
     }
     if (gone_us != never) spans.push_back({gone_us, fenced_us(life), gone_us});
   }
-  spans = joined(spans, repair_us);
-  for (Span& span : spans) {
-    if (span.end_us - span.start_us < hiccup_us_) continue;
-    span.excuses_from_us = std::min(span.excuses_from_us, span.start_us + hiccup_us_);
-  }
   return spans;
 }
 
-std::vector<Outage> Timeline::cuts(Rank a, Rank b) const {
-  std::vector<Outage> cuts;
+const std::vector<Span>& Timeline::disturbances(const Life& observer, Rank peer) const {
+  const auto [known, is_new] = disturbances_.try_emplace({&observer, peer});
+  if (is_new) known->second = find_disturbances(observer, peer);
+  return known->second;
+}
+
+std::vector<Span> Timeline::find_disturbances(const Life& observer, Rank peer) const {
+  if (peer == observer.rank) return pauses(observer);
+  std::vector<Span> spans = absences(observer, peer);
+  std::vector<Span> cuts;
+  std::vector<Span> searches;
   for (const Fault& fault : history_.faults) {
-    if (!fault.is_cut() || !fault.lies_between(a, b)) continue;
-    const bool spares_a_rank = std::ranges::any_of(history_.lives, [&](const Life& life) {
-      return !has(fault.ranks | fault.others, life.rank);
-    });
-    cuts.push_back(
-        {.start_us = fault.start_us, .end_us = fault.end_us, .is_of_a_link = spares_a_rank});
+    if (!harms_link(fault, observer.rank, peer)) continue;
+    (fault.is_cut() ? cuts : spans).push_back({fault.start_us, fault.end_us});
+    searches.push_back({fault.start_us, std::min(fault.end_us, fault.start_us + fault.ramp_us +
+                                                                   longest_search_us)});
   }
-  return cuts;
+  for (const Span& cut : cuts) append(spans, sure_routes_.gaps(observer.rank, peer, cut));
+  // After anything else that stood between them, the two may have to search again.
+  for (const Span& cut : cuts) {
+    for (const Span& span : spans) {
+      if (cut.start_us < span.end_us && span.end_us < cut.end_us)
+        searches.push_back({span.end_us, std::min(cut.end_us, span.end_us + longest_search_us)});
+    }
+  }
+  append(searches, spans);
+  std::vector<Span> all = joined(searches, repair_us);
+  for (Span& span : all) {
+    // A search alone is no reason for a loss.
+    if (span.end_us - span.start_us < hiccup_us_ || !overlaps(spans, span.start_us, span.end_us))
+      continue;
+    span.excuses_from_us = std::min(span.excuses_from_us, span.start_us + hiccup_us_);
+  }
+  return all;
 }
 
 std::vector<Outage> Timeline::outages(const Life& observer, Rank peer) const {
   if (peer == observer.rank) return {};
-  std::vector<Outage> outages = cuts(observer.rank, peer);
+  std::vector<Outage> outages;
+  for (const Span& trouble : link_troubles(observer.rank, peer)) {
+    for (const Span& gap : possible_routes_.gaps(observer.rank, peer, trouble))
+      outages.push_back({.start_us = gap.start_us, .end_us = gap.end_us, .is_cut = true});
+  }
   for (const Life& life : history_.lives) {
     if (life.rank != peer) continue;
     const Micros replaced_us = successor_started_us(life);

@@ -175,6 +175,13 @@ class FaultInjector {
     return faults_.emplace_back(Fault{kind, victims, ~victims, now_us(), now_us()});
   }
 
+  static void undo(Fault& fault, const std::function<void()>& steps) {
+    const Micros began_us = now_us();
+    steps();
+    fault.end_us = now_us();
+    fault.ramp_us = std::max(fault.ramp_us, fault.end_us - began_us);
+  }
+
   Kind draw_kind() {
     if (fault_mix_ == FaultMix::restarts) return random_.one_in(3) ? Kind::leave : Kind::kill;
     if (fault_mix_ == FaultMix::connections) {
@@ -266,10 +273,12 @@ class FaultInjector {
     cut_off_ |= fault.ranks;
     processes_.cut(fault.ranks, fault.others);
     if (fault.kind == Kind::cut) processes_.cut(fault.others, fault.ranks);
+    fault.ramp_us = now_us() - fault.start_us;
     timers_.after(duration_us, [this, &fault] {
-      processes_.heal(fault.ranks, fault.others);
-      if (fault.kind == Kind::cut) processes_.heal(fault.others, fault.ranks);
-      fault.end_us = now_us();
+      undo(fault, [&] {
+        processes_.heal(fault.ranks, fault.others);
+        if (fault.kind == Kind::cut) processes_.heal(fault.others, fault.ranks);
+      });
       cut_off_ &= ~fault.ranks;
       release(fault.ranks);
     });
@@ -280,10 +289,10 @@ class FaultInjector {
     fault.others = draw_others(all_ & ~fault.ranks);
     PacketFilter rules = processes_.packet_filter(rank, fault.others);
     rules.raise(fault.kind, random_);
+    fault.ramp_us = now_us() - fault.start_us;
     timers_.after(fault.start_us + duration_us - now_us(), [this, &fault, rank, rules,
                                                             duration_us]() mutable {
-      fault.detail = rules.lift();
-      fault.end_us = now_us();
+      undo(fault, [&] { fault.detail = rules.lift(); });
       const bool has_lost_peers = fault.kind == Kind::reject && duration_us > 10 * second;
       has_lost_peers ? harm_while_readmitted(rank) : release(fault.ranks);
     });

@@ -117,6 +117,27 @@ struct Note {
   Happening kind{};
 };
 
+/// One pass of the worker through its queue. Only the late ones and the last are kept.
+struct Turn {
+  Micros recorded_us = 0;  ///< All completions that were queued before this are in the record.
+  Micros start_us = 0;
+  Micros end_us = 0;
+  enum class Kind : std::uint8_t { begun = 1 } kind{};
+
+  [[nodiscard]] bool is_late() const { return end_us - start_us > 100 * millisecond; }
+};
+
+/// A larger message may have to be pulled.
+inline constexpr std::uint32_t surely_a_record_bytes = 128 << 10;
+
+/// More of such a message was in its receive's buffer than a moment before.
+struct Growth {
+  Micros at_us = 0;
+  Rank source = 0;
+  std::uint32_t size = 0;  ///< Of the whole message.
+  enum class Kind : std::uint8_t { seen = 1 } kind{};
+};
+
 /// What the process held at one moment.
 struct Sample {
   Micros at_us = 0;

@@ -44,9 +44,11 @@ Fault parse_fault(const nlohmann::json& entry) {
               .end_us = parse_time(entry.value("end", entry.at("start"))),
               .detail = entry.contains("detail") && entry.at("detail").is_string()
                             ? entry.at("detail").get<std::string>()
-                            : ""};
+                            : "",
+              .ramp_us = parse_time(entry.value("ramp", 0.0))};
   fault.others = entry.contains("others") ? parse_ranks(entry.at("others")) : ~fault.ranks;
   if (fault.end_us < fault.start_us) throw std::runtime_error("it ends before it starts");
+  if (fault.ramp_us < 0) throw std::runtime_error("its ramp is negative");
   return fault;
 }
 
@@ -88,6 +90,7 @@ void write_faults(const std::filesystem::path& path, const std::vector<Fault>& f
                                  {"start", in_seconds(fault.start_us)},
                                  {"end", in_seconds(fault.end_us)}};
     if (fault.others != ~fault.ranks) entry["others"] = ranks_in(fault.others);
+    if (fault.ramp_us != 0) entry["ramp"] = in_seconds(fault.ramp_us);
     if (!fault.detail.empty()) entry["detail"] = fault.detail;
     lines.push_back(entry.dump());
   }

@@ -30,6 +30,8 @@ struct Fault {
   Micros start_us = 0;
   Micros end_us = 0;
   std::string detail{};  ///< For the reader. No rule depends on it.
+  /// How long it took to make or to undo. For so long at each end, it may not have been in force.
+  Micros ramp_us = 0;
 
   [[nodiscard]] bool is_cut() const {
     return kind == Kind::cut || kind == Kind::mute || kind == Kind::reject;
@@ -37,9 +39,9 @@ struct Fault {
   [[nodiscard]] bool harms_some_connections() const {
     return kind == Kind::sever || kind == Kind::firewall;
   }
-  /// Whether messages must keep moving, or fail, although no error can be demanded.
+  /// Whether messages must keep moving, or fail, even where no error can be demanded.
   [[nodiscard]] bool may_stall() const {
-    return harms_some_connections() || kind == Kind::dead_link;
+    return is_cut() || harms_some_connections() || kind == Kind::dead_link;
   }
   [[nodiscard]] bool lies_between(Rank a, Rank b) const {
     return a != b && ((has(ranks, a) && has(others, b)) || (has(ranks, b) && has(others, a)));

@@ -26,6 +26,8 @@ IncarnationFiles::IncarnationFiles(const std::filesystem::path& folder, Rank ran
   operations = named("operations");
   notes = named("notes");
   samples = named("samples");
+  turns = named("turns");
+  growths = named("growths");
   output = named("log");
 }
 
@@ -52,8 +54,10 @@ History History::read(const std::filesystem::path& folder) {
     for (unsigned number = 0; number < count; ++number) {
       const IncarnationFiles files(folder, rank, number);
       history.lives.push_back({rank, number, read_log<Operation>(files.operations),
-                               read_log<Note>(files.notes), read_log<Sample>(files.samples)});
-      // A process makes all of its files before its first note.
+                               read_log<Note>(files.notes), read_log<Sample>(files.samples),
+                               read_log<Turn>(files.turns), read_log<Growth>(files.growths)});
+      // A process makes all of its files before its first note. Without turns and growths, which
+      // 0.4 did not record, the rules are only stricter.
       if (history.lives.back().notes.empty()) continue;
       require(files.operations);
       require(files.samples);

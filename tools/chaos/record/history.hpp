@@ -15,6 +15,8 @@ struct IncarnationFiles {
   std::filesystem::path operations;
   std::filesystem::path notes;
   std::filesystem::path samples;
+  std::filesystem::path turns;
+  std::filesystem::path growths;
   std::filesystem::path output;
 };
 
@@ -32,6 +34,8 @@ struct Life {
   std::vector<Operation> operations{};  ///< In the order of posting.
   std::vector<Note> notes{};
   std::vector<Sample> samples{};
+  std::vector<Turn> turns{};
+  std::vector<Growth> growths{};
 
   [[nodiscard]] const Note* first(Happening kind) const;
   /// `never` if it did not happen.

@@ -80,6 +80,8 @@ Json to_json(const History& history, const Verdict& verdict) {
           {"violations", verdict.violations()},
           {"slowest_error_seconds", in_seconds(verdict.slowest_error_us)},
           {"slowest_error", verdict.slowest_error},
+          {"slowest_worker_seconds", in_seconds(verdict.slowest_turn_us)},
+          {"unjudged_waits", verdict.unjudged_waits},
           {"started", in_seconds(history.start_us())},
           {"faults_by_kind", faults},
           {"outcomes", outcomes},
@@ -94,6 +96,12 @@ std::string summary(const Json& report) {
       report["operations"].dump(), listed(report["outcomes"]), report["faults"].dump(),
       listed(report["faults_by_kind"]), listed(report["coverage"]),
       report["slowest_error_seconds"].get<double>(), report["violations"].dump());
+  if (report["unjudged_waits"] != 0) {
+    text += fmt::format(
+        "\nToo little CPU for this load: workers were up to {:.1f} s behind, so {} long waits "
+        "cannot be judged.\nUse more cores, or lower --messages and --bytes.\n",
+        report["slowest_worker_seconds"].get<double>(), report["unjudged_waits"].dump());
+  }
   if (report.contains("trend")) text += '\n' + table(report["trend"]);
   for (const auto& [rule, breach] : report["broken_rules"].items()) {
     text += fmt::format("\n{}: {}\n", rule, breach["count"].dump());

@@ -135,8 +135,8 @@ class Campaign {
         << fmt::format("{:.3f} {}\n", in_seconds(now_us()), fault_);
   }
 
-  /// Returns its ends. It stays dead.
-  RankSet kill_link() {
+  /// The link stays dead when this returns.
+  void kill_link() {
     const auto from = static_cast<Rank>(link_random_.below(job_.size()));
     const auto to =
         static_cast<Rank>((from + 1 + link_random_.below(job_.size() - 1)) % job_.size());
@@ -149,7 +149,6 @@ class Campaign {
     pause_for(link_random_.between(second, 12 * second));
     if (notes_of(from, starts_[from] - 1).back().view != view || !resumed_at(all_, 0))
       blame("takes_a_detour", fmt::format("view {} has ended", view));
-    return only(from) | only(to);
   }
 
   void strike() {
@@ -162,12 +161,11 @@ class Campaign {
     const auto kind = random_.pick<std::string>({"crash", "lost_host", "stop", "cut", "mute"});
     const auto keeper = random_.pick<std::string>(
         {"", "", "", "", "keeper_stop", plan_.is_soak ? "" : "keeper_restart"});
-    const RankSet link = plan_.kills_links ? kill_link() : 0;
+    if (plan_.kills_links) kill_link();
     // With fewer survivors, none might be left to relay.
     const bool keeps_link_dead =
         plan_.kills_links && job_.size() - victims.size() >= 3 && link_random_.one_in(2);
     if (!keeps_link_dead) job_.heal();
-    routeless_pair_ = keeps_link_dead && (link & victims_) != 0 ? link : 0;
     // A link that has only just healed is still gone round, perhaps through a victim.
     const Micros extra_us = plan_.kills_links ? time_for_a_detour_us : 0;
     note_fault(fmt::format("{} of {} {}{}", kind, fmt::join(victims, ","), keeper,
@@ -206,32 +204,24 @@ class Campaign {
     if (kind == "crash") job_.retire(victims);
   }
 
-  /// False if the job does not come back whole.
-  bool heal() {
-    RankSet ended = 0;
-    const bool is_whole = restart_until_whole(ended);
-    // Either of that pair may go, but not both.
-    if ((ended & routeless_pair_) != routeless_pair_) ended &= ~routeless_pair_;
-    for (const Rank rank : ranks_in(ended & ~victims_))
-      blame("retires_the_fewest", fmt::format("rank {} has ended", rank));
-    return is_whole;
-  }
-
   /// In its present view, if all ranks are members.
   [[nodiscard]] bool has_committed() const {
     return notes_of(0, starts_[0] - 1).back().kind == Kind::committed;
   }
 
-  bool restart_until_whole(RankSet& ended) {
+  /// False if the job does not come back whole.
+  bool heal() {
     const Micros deadline_us = now_us() + time_to_heal_us;
     // A view may be about to end for a fault that is over, so work must go on in it for a while.
     for (Micros whole_since_us = now_us(); now_us() < deadline_us; pause_for(20 * millisecond)) {
       for (const Rank rank : ranks_in(all_)) {
         const std::optional<launch::Exit> exit = job_.wait(rank);
         if (!exit) continue;
-        if (exit->signal != 0 && exit->signal != SIGKILL)
+        if (exit->signal != 0 && exit->signal != SIGKILL) {
           blame("no_crash", fmt::format("rank {} {}", rank, exit->describe()));
-        ended |= only(rank);
+        } else if (!has(victims_, rank)) {
+          blame("retires_the_fewest", fmt::format("rank {} {}", rank, exit->describe()));
+        }
         start(rank);
       }
       if (!resumed_at(all_, 0)) whole_since_us = now_us();
@@ -277,8 +267,6 @@ class Campaign {
   std::optional<launch::Process> keeper_;
   std::vector<unsigned> starts_;
   RankSet victims_ = 0;
-  /// The ends of the dead link, if one is a victim. They can lose each other before the rest do.
-  RankSet routeless_pair_ = 0;
   std::string fault_ = "the start";
   std::map<std::string, unsigned> faults_;
   std::map<std::string, double> slowest_;

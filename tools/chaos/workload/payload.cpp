@@ -45,4 +45,13 @@ bool is_poisoned(std::span<const std::byte> bytes) {
                            std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
 }
 
+[[gnu::noinline, gnu::no_sanitize("thread")]] std::size_t sample_written(
+    std::span<const std::byte> bytes) {
+  const volatile std::byte* const data = bytes.data();
+  std::size_t written = 0;
+  for (std::size_t index = 0; index < bytes.size(); index += 32 << 10)
+    written += data[index] == poison_byte ? 0 : 1;
+  return written;
+}
+
 }  // namespace landfall::chaos

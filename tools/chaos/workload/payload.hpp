@@ -16,5 +16,8 @@ MessageId id_in(std::span<const std::byte> bytes);
 /// For memory that nothing should write to.
 void poison(std::span<std::byte> bytes);
 bool is_poisoned(std::span<const std::byte> bytes);
+/// Looks at one byte in every 32 KiB, and counts those that are no poison. Another thread may be
+/// writing them.
+std::size_t sample_written(std::span<const std::byte> bytes);
 
 }  // namespace landfall::chaos

@@ -14,26 +14,52 @@ Recorder::Recorder(const IncarnationFiles& files, ReadyQueue& worker, std::size_
       backlog_(other_tasks),
       notes_(files.notes),
       operations_(files.operations),
-      samples_(files.samples) {}
+      samples_(files.samples),
+      growth_watch_(files.growths),
+      turns_(files.turns) {}
 
 void Recorder::push(Batch batch) noexcept {
   backlog_ += batch.size();
   Batch stamped(Job::from([this, at_us = now_us(), jobs = batch.size()] {
     batch_us_ = at_us;
+    extend_turn();
     backlog_ -= jobs;
   }));
   stamped.append(std::move(batch));
   worker_.push(std::move(stamped));
 }
 
+void Recorder::begin_turn(Micros queued_us) {
+  const Micros time_us = extend_turn();
+  const Turn next{queued_us, time_us, time_us, Turn::Kind::begun};
+  if (turn_ == nullptr || turn_->is_late()) {
+    turn_ = &turns_.append(next);
+  } else {
+    *turn_ = next;
+  }
+}
+
+Micros Recorder::extend_turn() {
+  // A worker that does nothing for so long is not behind. It has missed a wake-up, or is blocked in
+  // a post. Those are the library's faults, so that time belongs to no turn.
+  constexpr Micros longest_step_us = 5 * second;
+  const Micros time_us = now_us();
+  if (turn_ == nullptr) return time_us;
+  if (time_us - turn_->end_us > longest_step_us)
+    turn_ = &turns_.append({turn_->recorded_us, time_us, time_us, Turn::Kind::begun});
+  turn_->end_us = time_us;
+  return time_us;
+}
+
 Operation& Recorder::begin(Operation operation) {
   if (is_awaited(operation)) most_awaited_ = std::max(most_awaited_, ++awaited_);
-  operation.posted_us = now_us();
+  operation.posted_us = extend_turn();
   return operations_.append(operation);
 }
 
 void Recorder::finish(Operation& operation, const Completion& completion) {
   if (is_awaited(operation)) --awaited_;
+  extend_turn();
   operation.ready_us = batch_us_;
   operation.order = ++order_;
   operation.code = completion.error.code;
@@ -65,12 +91,9 @@ void Recorder::note_event(Happening kind, Rank peer, std::uint32_t generation,
   notes_.append(note);
 }
 
-void Recorder::note_step(Happening kind, std::uint32_t generation) {
-  notes_.append({.at_us = now_us(),
-                 .order = ++order_,
-                 .peer = no_peer,
-                 .generation = generation,
-                 .kind = kind});
+void Recorder::note_step(Happening kind, std::uint32_t generation, Micros at_us) {
+  notes_.append(
+      {.at_us = at_us, .order = ++order_, .peer = no_peer, .generation = generation, .kind = kind});
 }
 
 void Recorder::sample(Sample sample) {

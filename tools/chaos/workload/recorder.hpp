@@ -5,6 +5,7 @@
 
 #include "chaos/record/history.hpp"
 #include "chaos/record/log.hpp"
+#include "chaos/workload/growth_watch.hpp"
 #include "landfall/ready_queue.hpp"
 
 namespace landfall::chaos {
@@ -21,6 +22,10 @@ class Recorder final : public ReadyQueue {
   void push(Batch batch) noexcept override;
   [[nodiscard]] std::size_t backlog() const noexcept override { return backlog_; }
 
+  /// Call it first in a job that is queued again whenever it has run, last at `queued_us`.
+  void begin_turn(Micros queued_us);
+  GrowthWatch& growth_watch() { return growth_watch_; }
+
   /// Call it before the post. The entry stays where it is.
   Operation& begin(Operation operation);
   /// Call it last in the operation's callback.
@@ -31,7 +36,7 @@ class Recorder final : public ReadyQueue {
   /// Records a peer event.
   void note_event(Happening kind, Rank peer, std::uint32_t generation, std::string_view cause);
   /// Records a step of this process, such as joining or closing.
-  void note_step(Happening kind, std::uint32_t generation = 0);
+  void note_step(Happening kind, std::uint32_t generation = 0, Micros at_us = now_us());
   void sample(Sample sample);
 
   /// Operations that should complete by themselves, and have not.
@@ -39,11 +44,17 @@ class Recorder final : public ReadyQueue {
   [[nodiscard]] std::uint64_t most_awaited() const { return most_awaited_; }
 
  private:
+  /// Notes that the worker is at work, and returns the time.
+  Micros extend_turn();
+
   ReadyQueue& worker_;
   std::atomic<std::size_t> backlog_;
   Log<Note> notes_;
   Log<Operation> operations_;
   Log<Sample> samples_;
+  GrowthWatch growth_watch_;
+  Log<Turn> turns_;
+  Turn* turn_ = nullptr;
   Micros batch_us_ = 0;
   std::uint32_t order_ = 0;
   std::uint64_t awaited_ = 0;

@@ -78,12 +78,17 @@ std::vector<Buffer> Transfers::pieces_of(const Block& block, std::uint8_t style)
   return pieces;
 }
 
-OperationId Transfers::post(const Operation& intent, absl::AnyInvocable<OperationId()> call) {
-  if (intent.tolerated == ErrorCode::cancelled) {
-    posters_.catch_up(intent);
+OperationId Transfers::post(Operation& operation, absl::AnyInvocable<OperationId()> call) {
+  // The thread that posts may be late too.
+  auto timed = [&operation, call = std::move(call)]() mutable {
+    operation.posted_us = now_us();
     return call();
+  };
+  if (operation.tolerated == ErrorCode::cancelled) {
+    posters_.catch_up(operation);
+    return timed();
   }
-  posters_.hand_over(intent, [call = std::move(call)]() mutable { call(); });
+  posters_.hand_over(operation, [timed = std::move(timed)]() mutable { timed(); });
   return OperationId::none;
 }
 
@@ -107,9 +112,9 @@ OperationId Transfers::send(Operation intent) {
     finish_send(operation, done);
     retire(std::move(block), operation);
   };
-  return post(intent, [intent, destination, channel = node_.channel(intent.channel),
-                       options = draw_options(), pieces = std::move(pieces),
-                       callback = std::move(callback)]() mutable {
+  return post(operation, [intent, destination, channel = node_.channel(intent.channel),
+                          options = draw_options(), pieces = std::move(pieces),
+                          callback = std::move(callback)]() mutable {
     if ((intent.style & through_c) != 0) {
       return send_through_c(channel, destination, intent.tag, pieces, std::move(callback), options);
     }
@@ -159,11 +164,12 @@ OperationId Transfers::receive(Operation intent, std::uint32_t capacity, Functio
     block.evict_a_page(intent.size);
   }
   auto pieces = pieces_of<MutableBuffer>(block, intent.style);
-  Callback callback = receive_callback(recorder_.begin(intent), std::move(block), std::move(then));
+  Operation& operation = recorder_.begin(intent);
+  Callback callback = receive_callback(operation, std::move(block), std::move(then));
   Sources sources = sources_of(intent.peers);
-  return post(intent, [intent, sources = std::move(sources),
-                       channel = node_.channel(intent.channel), options = draw_options(),
-                       pieces = std::move(pieces), callback = std::move(callback)]() mutable {
+  return post(operation, [intent, sources = std::move(sources),
+                          channel = node_.channel(intent.channel), options = draw_options(),
+                          pieces = std::move(pieces), callback = std::move(callback)]() mutable {
     if ((intent.style & through_c) != 0) {
       return receive_through_c(channel, sources, intent.tag, pieces, std::move(callback), options);
     }
@@ -181,8 +187,10 @@ void Transfers::accept(Offer offer, Operation& operation, std::uint32_t capacity
 }
 
 Callback Transfers::receive_callback(Operation& operation, Block block, Function<void()> then) {
+  recorder_.growth_watch().watch(operation, block.bytes());
   return [this, &operation, block = std::move(block),
           then = std::move(then)](const Completion& done) mutable {
+    recorder_.growth_watch().forget(operation);
     if (operation.expected == ErrorCode::invalid_argument)
       block.allow_writing(operation.size, true);
     inspect_buffer(operation, done, block);

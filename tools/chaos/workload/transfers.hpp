@@ -36,7 +36,7 @@ class Transfers {
   }
 
  private:
-  OperationId post(const Operation& intent, absl::AnyInvocable<OperationId()> call);
+  OperationId post(Operation& operation, absl::AnyInvocable<OperationId()> call);
   bool send_copy(Operation intent, const Block& block);
   void finish_send(Operation& operation, const Completion& completion);
   Callback receive_callback(Operation& operation, Block block, Function<void()> then);

@@ -59,7 +59,8 @@ class Workload {
                        shelf_.memory_bytes()) {}
 
   /// Returns false when it is time to close.
-  bool tick() {
+  bool tick(Micros queued_us) {
+    context_.recorder.begin_turn(queued_us);
     const Micros time_us = now_us();
     if (time_us < until_us_) {
       initiator_.start_due_plans();
@@ -81,9 +82,9 @@ class Workload {
     return false;
   }
 
-  void finish() {
+  void finish(Micros closed_us) {
     context_.transfers.inspect_finished(never);
-    context_.recorder.note_step(Happening::closed);
+    context_.recorder.note_step(Happening::closed, 0, closed_us);
   }
 
  private:
@@ -162,11 +163,11 @@ void run_workload(const Load& load, const std::filesystem::path& folder) {
     if (random.one_in(2)) pool.cooperate([&] { return node->make_idle_wait(); });
     workload.emplace(*node, recorder, options, load, incarnation);
   });
-  while (on_worker(worker, [&] { return workload->tick(); })) {
+  while (on_worker(worker, [&, queued_us = now_us()] { return workload->tick(queued_us); })) {
     std::this_thread::sleep_for(tick_interval);
   }
   node->close();
-  on_worker(worker, [&] { workload->finish(); });
+  on_worker(worker, [&, closed_us = now_us()] { workload->finish(closed_us); });
   // A collective or an `on_room` is queued only when the callback of a transfer runs.
   const Micros deadline_us = now_us() + second;
   while (on_worker(worker, [&] { return recorder.awaited() > 0; }) && now_us() < deadline_us) {
