@@ -122,8 +122,8 @@ void Copies::spread(Group& group, const Label& label, std::span<const PartId> wa
   std::vector<Holders> census(label.parts);
   for (const auto& [name, image] : held) census[name.part].first = group.seat();
   census = group.reduce(std::move(census), [hosts = group.hosts()](Holders lower, Holders higher) {
-    if (lower.first == nobody) return higher;
-    if (lower.second == nobody && higher.first != nobody)
+    if (!hosts.has(lower.first)) return higher;
+    if (!hosts.has(lower.second) && hosts.has(higher.first))
       lower.second = hosts.are_apart(lower.first, higher.first) ? higher.first : higher.second;
     return lower;
   });
@@ -133,12 +133,12 @@ void Copies::spread(Group& group, const Label& label, std::span<const PartId> wa
   std::vector<BlockName> names;
   for (PartId part = 0; part < label.parts; ++part) {
     const auto [first, second] = census[part];
-    if (first == nobody) {
+    if (!group.hosts().has(first)) {
       fail(ErrorCode::bad_checkpoint,
            "the checkpoint of step {} is lost, with both ranks that kept part {}", label.step,
            part);
     }
-    const Seat partner = second != nobody ? second : group.hosts().partner_of(first);
+    const Seat partner = group.hosts().has(second) ? second : group.hosts().partner_of(first);
     pairs.emplace(group.rank_at(first), group.rank_at(partner));
     const bool must_keep = partner == group.seat();
     const ImageName name{label.nonce, part};

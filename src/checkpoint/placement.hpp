@@ -24,6 +24,7 @@ class Hosts {
   /// that makes one host of all. Where the job has only one host, each process counts as one.
   explicit Hosts(std::span<const Site> sites);
 
+  [[nodiscard]] bool has(Seat seat) const { return seat < host_.size(); }
   [[nodiscard]] bool are_apart(Seat one, Seat other) const { return host_[one] != host_[other]; }
   /// The member on another host that keeps a copy for `seat`. A lone member is its own.
   [[nodiscard]] Seat partner_of(Seat seat) const { return partner_[seat]; }

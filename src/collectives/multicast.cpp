@@ -143,6 +143,10 @@ class Receiver final : public Participant {
   }
 
   void fetch_tile() {
+    if (start_.tile_bytes > buffer_.size() ||
+        (is_relayed(start_.tile_bytes) && start_.edition.owner != root_)) {
+      return fail_for_nonsense_from(root_);
+    }
     result_.size = start_.tile_bytes;
     if (!is_relayed(start_.tile_bytes) || !find_relays()) return;
     store::Downloads::Request request{.edition = start_.edition,

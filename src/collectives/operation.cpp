@@ -172,6 +172,11 @@ void Operation::fail(ErrorCode code, Rank culprit, std::string_view cause) {
   Operation::handle_failure({{code, fmt::format("{} failed: {}", setting_.name, cause)}, culprit});
 }
 
+void Operation::fail_for_nonsense_from(Rank sender) {
+  fail(ErrorCode::invalid_argument, sender,
+       fmt::format("rank {} sent a message that is no part of it", sender));
+}
+
 void Operation::handle_failure(const Completion& done) {
   // A revocation is an effect, and its job may run ahead of that of its cause.
   const bool is_revoked = result_.error.code == ErrorCode::revoked;

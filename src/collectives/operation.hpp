@@ -102,6 +102,7 @@ class Operation : public std::enable_shared_from_this<Operation> {
 
   /// Fails as a post would, for a fault that the operation found itself.
   void fail(ErrorCode code, Rank culprit, std::string_view cause);
+  void fail_for_nonsense_from(Rank sender);
 
   [[nodiscard]] const Channel& channel() const { return setting_.channel; }
   [[nodiscard]] TagBlock tags() const { return setting_.shared_tags.value_or(own_tags_); }

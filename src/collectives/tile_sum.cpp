@@ -186,7 +186,14 @@ class Contributor final : public TreeMember {
          {bytes_of(offer_).bytes(), request_.values.first(is_offered_whole() ? result_.size : 0)},
          [] {});
     if (!is_offered_whole())
-      receive(owner, tags()[place_index], {bytes_of(place_)}, [this] { start_flow(); });
+      receive(owner, tags()[place_index], {bytes_of(place_)}, [this] { take_place(); });
+  }
+
+  void take_place() {
+    // A rank that is its own parent writes the sum over its values, which were only lent.
+    if (place_.child_count > most_children || place_.parent == channel().rank())
+      return fail_for_nonsense_from(result_.peer);
+    start_flow();
   }
 
   Offer offer_{tags(), signature_};

@@ -260,6 +260,27 @@ TEST(HostsFile, ANewJobDoesNotJoinTheEndOfTheLastOne) {
   EXPECT_THAT(error_of(joinings[1]), Says("has been used already"));
 }
 
+TEST(HostsFile, IgnoresARosterWhoseRanksAreOutOfPlace) {
+  if (!isolate()) return;
+  const JobFiles files;
+  files.write_hosts("localhost:7000 slots=2\n");
+  const wire::Member root{.life = 1, .rank = 0, .endpoint = {loopback_address, 7000}};
+  const auto listener = try_listen(root.endpoint);
+  RpcLoop rpc(open_directory(files.by_hosts(0, 2), Role::observer)->secret());
+  bool has_answered = false;
+  const auto answer = [&](const wire::Greeting& greeting) {
+    std::vector roster{root, greeting.sender};
+    if (!std::exchange(has_answered, true)) roster[0].rank = 9;
+    Letter letter{{.sender = root, .job_size = 2, .verdict = wire::Verdict::running}};
+    letter.enclose(roster);
+    return letter;
+  };
+  rpc.serve(listener, answer, [](Outcome&) {});
+  Joining joining = start_joining(files.by_hosts(1, 2));
+  while (joining.wait_for(0s) != std::future_status::ready) rpc.wait_for(1ms);
+  EXPECT_EQ(joining.get().roster[0].rank, 0);
+}
+
 TEST(HostsFile, RefusesWhatCannotWork) {
   if (!isolate()) return;
   const JobFiles files;

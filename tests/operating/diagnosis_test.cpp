@@ -72,6 +72,14 @@ TEST(Diagnosis, AnIdleJobHasNoFindings) {
   EXPECT_THAT(Scene(3).text(), HasSubstr("No rank is holding up another"));
 }
 
+TEST(Diagnosis, RefusesAReportOfASendToARankOutsideTheJob) {
+  Scene scene(2);
+  scene.send(0, 1, "waiting for the peer to receive it");
+  scene.snapshots[0].oldest[0].peers = {1'000'000'000};
+  EXPECT_THAT([&] { return scene.text(); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("outside the job")));
+}
+
 TEST(Diagnosis, FollowsAChainToTheRankThatWaitsForNobody) {
   Scene scene(5);
   scene.receive(0, {1});

@@ -313,5 +313,13 @@ TEST(Cuts, ARankThatIsFarAheadGivesUpCutsAndNotItsMemory) {
   EXPECT_THAT(cuts.offer(), testing::FieldsAre(4, false));
 }
 
+TEST(SavedState, RefusesADigestOfAnotherSize) {
+  const Layout layout({{{0}}}, {});
+  Checkpoint saved;
+  saved.add(0, digest_key, std::vector<std::uint32_t>{1});
+  saved.add(1, 0, std::vector<Rank>{});
+  EXPECT_THROW(SavedState(layout, 0, std::bind_front(&Checkpoint::restore, &saved)), Exception);
+}
+
 }  // namespace
 }  // namespace landfall::replay

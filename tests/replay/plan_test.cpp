@@ -178,6 +178,29 @@ TEST_F(PartFile, AnyDamagedByteOrLostTailIsRefused) {
   }
 }
 
+TEST_F(PartFile, ThatContradictsItselfIsRefusedDespiteItsChecksum) {
+  const std::vector<void (*)(Part&)> changes{
+      [](Part& part) { part.blocks.clear(); },
+      [](Part& part) { part.blocks.push_back(part.blocks[1]); },
+      [](Part& part) { part.blocks[0].position = 3; },
+      [](Part& part) { part.blocks[1].source = 2; },
+      [](Part& part) { part.inputs[0] = 0; },
+      [](Part& part) { part.inputs[0] = 2; },
+      [](Part& part) { part.sends[0].destination = 2; },
+      [](Part& part) { part.sends[0].needed_at = 0; },
+      [](Part& part) { part.tasks[0].inputs_end = 2; },
+      [](Part& part) { part.tasks[0].sends_end = 2; },
+      [](Part& part) { part.totals.machine.cores = 0; }};
+  for (const auto& change : changes) {
+    Part part = part_;
+    change(part);
+    write_part(folder_.path(), part);
+    EXPECT_THAT([&] { read_part(folder_.path(), 1); },
+                ThrowsMessage<std::runtime_error>(HasSubstr("contradicts itself")))
+        << "change " << &change - changes.data();
+  }
+}
+
 TEST_F(PartFile, AnotherRanksPartIsRefused) {
   std::filesystem::rename(path_, part_path(folder_.path(), 0));
   EXPECT_THAT([&] { read_part(folder_.path(), 0); },

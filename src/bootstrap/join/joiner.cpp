@@ -119,6 +119,9 @@ void Joiner::call(Letter message, const CallHandler& handler) {
 std::optional<Roster> Joiner::roster_in(const Letter& message) const {
   Roster roster = message.enclosed<wire::Member>();
   if (roster.size() != options.size) return std::nullopt;
+  for (Rank rank = 0; rank < options.size; ++rank) {
+    if (roster[rank].rank != rank) return std::nullopt;
+  }
   return roster;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <stdexcept>
 #include <utility>
 
 namespace landfall::cli::status {
@@ -121,8 +122,11 @@ bool WaitGraph::is_on_its_way(Rank sender, const Json& send) const {
 RankSet WaitGraph::ranks_in(const Json& ranges) const {
   RankSet ranks(size());
   for (const Json& range : ranges) {
+    const Rank first = range.at(0);
     const Rank last = range.at(1);
-    for (Rank rank = range.at(0); rank <= last && rank < size(); ++rank) ranks.set(rank);
+    if (first > last || last >= size())
+      throw std::runtime_error("a rank's report names ranks outside the job: " + range.dump());
+    ranks.set(first, last - first + 1, true);
   }
   return ranks;
 }

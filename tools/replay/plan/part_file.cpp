@@ -2,6 +2,7 @@
 
 #include <isa-l/crc64.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <fstream>
@@ -9,6 +10,8 @@
 #include <system_error>
 
 #include <fmt/format.h>
+
+#include "replay/graph/graph.hpp"
 
 namespace landfall::replay {
 namespace {
@@ -48,6 +51,43 @@ std::uint64_t checksum(const Header& header, const Part& part) {
   add(std::as_bytes(std::span(&header, 1)));
   for_each_array(part, [&](int, const auto& array) { add(std::as_bytes(std::span(array))); });
   return crc;
+}
+
+bool has_sound_blocks(const Part& part) {
+  const Machine& machine = part.totals.machine;
+  return machine.ranks <= max_ranks && part.rank < machine.ranks && machine.cores > 0 &&
+         part.totals.tasks <= max_tasks && part.tasks.size() <= part.blocks.size() &&
+         std::ranges::all_of(part.blocks, [&](const Part::Block& block) {
+           return block.position < part.totals.tasks && block.source < machine.ranks &&
+                  (block.source != part.rank) == part.is_incoming(&block - part.blocks.data());
+         });
+}
+
+/// The runner follows these indices without a check, and would wait for ever on another order.
+bool has_sound_tasks(const Part& part) {
+  std::size_t input = 0;
+  std::size_t send = 0;
+  std::size_t next_incoming = part.tasks.size();
+  for (BlockIndex task = 0; task < part.tasks.size(); ++task) {
+    const auto [work_us, inputs_end, sends_end] = part.tasks[task];
+    const Position position = part.blocks[task].position;
+    if (task > 0 && position <= part.blocks[task - 1].position) return false;
+    if (inputs_end < input || inputs_end > part.inputs.size()) return false;
+    if (sends_end < send || sends_end > part.sends.size()) return false;
+    for (; input < inputs_end; ++input) {
+      const BlockIndex block = part.inputs[input];
+      if (block > next_incoming || block >= part.blocks.size()) return false;
+      if (part.blocks[block].position >= position) return false;
+      if (block == next_incoming) ++next_incoming;
+    }
+    for (; send < sends_end; ++send) {
+      const auto [destination, priority, needed_at] = part.sends[send];
+      if (destination == part.rank || destination >= part.totals.machine.ranks) return false;
+      if (needed_at <= position || needed_at >= part.totals.tasks) return false;
+    }
+  }
+  return input == part.inputs.size() && send == part.sends.size() &&
+         next_incoming == part.blocks.size();
 }
 
 template <typename T>
@@ -108,6 +148,7 @@ Part read_part(const std::filesystem::path& folder, Rank rank) {
   get(file, &crc);
   require(file.good() && crc == checksum(header, part), "is cut short or damaged");
   require(header.rank == rank, fmt::format("holds the part of rank {}", header.rank));
+  require(has_sound_blocks(part) && has_sound_tasks(part), "contradicts itself");
   return part;
 }
 

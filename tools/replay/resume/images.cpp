@@ -38,6 +38,8 @@ void SavedState::take(const Restored& restored, const std::vector<Rank>& digeste
       index_.assign(bytes.as<Rank>().begin(), bytes.as<Rank>().end());
     } else if (key != digest_key) {
       blocks_.emplace(key, bytes);
+    } else if (bytes.size() != sizeof digest_) {
+      throw Exception(ErrorCode::invalid_argument, "the checkpoint has a digest of another size");
     } else if (const Rank part = image < index_image_ ? image : index_.at(image - index_image_ - 1);
                std::ranges::binary_search(digested_parts, part)) {
       digest_ += bytes.as<std::uint64_t>().front();
