@@ -1,9 +1,13 @@
 #pragma once
 
 #include <oneapi/tbb/flow_graph.h>
+#include <oneapi/tbb/task.h>
+#include <oneapi/tbb/task_arena.h>
 
+#include <atomic>
 #include <cstdio>
 #include <cstdlib>
+#include <functional>
 #include <memory>
 #include <utility>
 
@@ -24,46 +28,72 @@ inline void report_dropped(const Error& failure) {
   std::_Exit(LANDFALL_EXIT_UNHEARD_FAILURE);
 }
 
-/// A failed send. Unless a running graph takes it, it goes to a drain when this is destroyed.
-class FailedSend {
+inline tbb::task_group_context* context_of_this_task() {
+  // `current_context` would set oneTBB up on a thread that has never used it.
+  return tbb::this_task_arena::current_thread_index() >= 0 ? tbb::task::current_context() : nullptr;
+}
+
+/// A failed send. Unless the graph has heard of it, it goes to a drain when its last copy ends.
+///
+/// A cancel drops messages that successors have taken, and oneTBB does not tell which. But a copy
+/// that ends in a task of the running graph was not dropped, and nor was one that has been checked.
+class FailedSend final : public landfall::detail::Witness::Listener,
+                         public std::enable_shared_from_this<FailedSend> {
  public:
-  explicit FailedSend(Function<void()> leave_to_a_drain) : leave_(std::move(leave_to_a_drain)) {}
+  FailedSend(Completion done, std::function<bool(const Completion&)> try_put,
+             Function<void()> leave_to_a_drain)
+      : done_(std::move(done)), try_put_(std::move(try_put)), leave_(std::move(leave_to_a_drain)) {}
   ~FailedSend() {
-    if (!is_taken || !has_a_running_graph) leave_();
+    if (!is_checked_ && may_be_dropped_) leave_();
   }
 
-  bool is_taken = false;
-  bool has_a_running_graph = false;
+  /// `graph` is the context of the graph's tasks, if that is known.
+  void put(const tbb::task_group_context* graph) {
+    graph_ = graph;
+    const auto detach = [](Completion* own) { own->witness.report_to(nullptr); };
+    const std::unique_ptr<Completion, decltype(detach)> own(&done_);
+    own->witness.report_to(shared_from_this());
+    may_be_dropped_ = false;
+    if (!try_put_(*own)) may_be_dropped_ = true;
+  }
 
  private:
+  void handle_check() noexcept override {
+    if (!is_checked_.exchange(true)) leave_ = {};
+  }
+  void handle_end_of_a_copy() noexcept override {
+    tbb::task_group_context* const context = context_of_this_task();
+    if (context == nullptr || context != graph_ || context->is_group_execution_cancelled())
+      may_be_dropped_ = true;
+  }
+
+  Completion done_;
+  std::function<bool(const Completion&)> try_put_;
   Function<void()> leave_;
+  const tbb::task_group_context* graph_ = nullptr;
+  std::atomic<bool> may_be_dropped_{true};
+  std::atomic<bool> is_checked_{false};
 };
 
-/// A cancelled graph still takes messages, and drops their tasks. Only a task shows that it is not.
+/// Puts a failure out from a task of the graph, so that a cancelled graph does not take it at all.
 using Probe = tbb::flow::function_node<std::shared_ptr<FailedSend>>;
-
-void put_failure(auto& gateway, const Completion& done, Probe* probe) {
-  Function<void()> leave_to_a_drain = landfall::keep_unheard(done.error);
-  if (!leave_to_a_drain) {
-    if (!gateway.try_put(done)) report_dropped(done.error);
-    return;
-  }
-  const auto failed = std::make_shared<FailedSend>(std::move(leave_to_a_drain));
-  failed->has_a_running_graph = probe == nullptr;
-  if (probe != nullptr) probe->try_put(failed);  // First, since the successor may cancel.
-  failed->is_taken = gateway.try_put(done);
-}
 
 template <typename Gateway>
 Callback put_into(Gateway& gateway, Probe* probe) {
   const auto release = [](Gateway* reserved) { reserved->release_wait(); };
   gateway.reserve_wait();
   std::unique_ptr<Gateway, decltype(release)> reserved(&gateway, release);
-  return [reserved = std::move(reserved), probe](const Completion& done) mutable {
+  // A gateway does not tell its graph, but the body of its node is usually a task of it.
+  return [reserved = std::move(reserved), probe,
+          graph = context_of_this_task()](const Completion& done) mutable {
+    const auto try_put = [to = reserved.get()](const Completion& own) { return to->try_put(own); };
     if (done.ok()) {
-      reserved->try_put(done);
-    } else {
-      put_failure(*reserved, done, probe);
+      try_put(done);
+    } else if (Function<void()> leave = landfall::keep_unheard(done.error)) {
+      const auto failed = std::make_shared<FailedSend>(done, try_put, std::move(leave));
+      probe != nullptr ? void(probe->try_put(failed)) : failed->put(graph);
+    } else if (!try_put(done)) {
+      report_dropped(done.error);
     }
     reserved.reset();
   };
@@ -125,11 +155,10 @@ class TransferNode : public tbb::flow::async_node<Request, Completion> {
 
  private:
   static std::shared_ptr<detail::Probe> probe_for(tbb::flow::graph& graph) {
-    const auto note = [](const std::shared_ptr<detail::FailedSend>& failed) {
-      failed->has_a_running_graph = true;
+    const auto put = [](const std::shared_ptr<detail::FailedSend>& failed) {
+      failed->put(tbb::task::current_context());
     };
-    return std::make_shared<detail::Probe>(graph, tbb::flow::unlimited, note,
-                                           tbb::flow::node_priority_t{-1U});
+    return std::make_shared<detail::Probe>(graph, tbb::flow::unlimited, put);
   }
 };
 
