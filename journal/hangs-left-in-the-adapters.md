@@ -1,19 +1,28 @@
 # Hangs that are left in the adapters
 
-These are arguments from the code. Only the linked patch was built.
+For each, there is a second program that is right today, that Landfall cannot tell from the first, and that the
+only possible rescue would break.
 
-| Hang | Why no safe fix was found |
+| Hang | The rescue | The program that it breaks |
+|---|---|---|
+| A oneTBB callback waits or loops until a later one has run, and no thread is free. The same on an OpenMP team of one, with a future | Run the later callback, which is the program's code, under a thread number that is in use | One whose callback keeps data under its number, and makes the same wait for a thread of its own. [The attempt](patches/onetbb-spare-threads.patch) gave wrong sums in `runtimes/onetbb_spare_shares_an_index` and three more scripts |
+| All threads wait inside oneTBB nodes that have a priority | Such a thread takes only tasks that were spawned inside the arena, and a full arena lets nobody in. Resuming a suspended runner should reach it. This was not built | It would also reach a thread inside `isolate`, which the manual advises for a task that holds a lock |
+| A callback cancels the callbacks' context. This ends the process, with the cause | Reset the context, or use one from a pool | A task group stays a child of the context in which it was first used, so the cancel has dropped other callbacks' tasks. A context for each callback [needs oneTBB's private types](onetbb-public-interface.md) |
+| Below `MPI_THREAD_MULTIPLE`, ranks start in turn, or the program's requests must move while it sleeps | Raise the level inside `MPI_Init_thread` | One that uses windows over TCP. With Open MPI 4.1.4 and `--mca osc ^ucx`, a plain MPI program's `MPI_Win_create` succeeded at `MPI_THREAD_SERIALIZED`, and aborted at `MPI_THREAD_MULTIPLE` |
+| The same start | Finish the exchange at the program's next wait in StarPU | One whose rank computes after its start. Its peers have joined by then, and lose it |
+| StarPU-MPI starts before `MPI_Comm_dup` on one rank, and after it on another | Exchange the addresses inside `MPI_Init`, or by point-to-point messages | One with ranks that lack the library, or with a receive of `MPI_ANY_TAG` |
+
+## The oneTBB tests that 444a96f9 removed
+
+They had callbacks wait in a `task_group` for later ones, on a full arena. That is the first row, so they contradict
+`clients/onetbb_callbacks_nest` and cannot come back as they were. The two waits that Landfall can recognise have tests:
+
+| Removed | Now |
 |---|---|
-| A oneTBB callback waits or loops until a later one has run, and no thread is free. The same on an OpenMP team of one, with a future | Each thread number belongs to a callback that may keep data under it, and a wait looks like slow work. A further callback must share a number, which gave wrong sums in [the attempt](patches/onetbb-spare-threads.patch). So the tests that 444a96f9 removed cannot come back as they were. The queues now name the cause after 8 s |
-| All threads wait inside oneTBB nodes that have a priority | Such a thread takes only tasks that were spawned inside the arena, and a full arena lets nobody in. Resuming a suspended runner should reach it, but would also reach a thread inside a slow callback or an isolation |
-| A callback cancels the callbacks' context | The other callbacks' loops are cut short by then. A context for each [needs oneTBB's private types](onetbb-public-interface.md) |
-| Below `MPI_THREAD_MULTIPLE`, ranks start in turn, or the program's requests must move while it sleeps | A second thread would have to enter MPI while the program may be inside it. Knowing that it is not means standing in for every call of MPI |
-| The early budget is full while ranks sleep outside StarPU | A sleep looks like work that will post the receives. Raising the budget then would end its bound, which `StarPuMpi.budget_holds_while_a_rank_works` checks |
+| `CallbacksRunWhileEveryThreadWaitsInsideACallback` | `EveryThreadMayBeInBlockOnInsideACallbackAndNoOtherStartsMeanwhile`, with the same arenas and rounds |
+| `HaveRoomForManyCallbacksThatWaitForALaterOne` | `ManyCallbacksMaySuspendUntilALaterOne` |
 
 ## Left to try
 
-- The callback of `block_on` only sets a promise, so any thread could run it. That would mend oneTBB callbacks that wait
-  with `block_on`. A queue cannot tell such a job from others today.
-- `starpu_mpi_barrier` would meet `MPI_Barrier` if it were one. It would then have to settle with no rounds among the members.
-- The addresses could be exchanged inside `MPI_Init`, which has one place on all ranks. That would mend a start around
-  `MPI_Comm_dup`, but hang beside ranks that lack the library.
+A get, a commit and a save have steps that run as jobs, and that do not say whom they wake. So `block_on` still needs a free
+thread for those.

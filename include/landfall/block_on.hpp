@@ -14,9 +14,10 @@ template <typename Result = Completion, typename Post>
 Result block_on(Post post) {
   std::promise<Result> promise;
   std::future<Result> future = promise.get_future();
-  post([promise = std::move(promise)](Result result) mutable {
+  auto answer = [promise = std::move(promise)](Result result) mutable {
     promise.set_value(std::move(result));
-  });
+  };
+  post(detail::Waking(std::this_thread::get_id(), std::move(answer)));
   WaitObserver::wait_for(future);
   return future.get();
 }

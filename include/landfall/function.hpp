@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <new>
+#include <thread>
 #include <type_traits>
 #include <utility>
 
@@ -30,14 +31,36 @@ template <typename Signature>
 inline constexpr bool is_nullable<std::move_only_function<Signature>> = true;
 #endif
 
-/// The library's own closures make no tasks. They only lead to the program's.
-template <typename F, typename... Args>
-void call_with_its_tasks(F& callable, Args&&... args) {
-#ifndef LANDFALL_IS_BEING_BUILT
-  if constexpr (!std::is_empty_v<F> && !std::is_pointer_v<F>)
-    return CallScope::call([&] { callable(std::forward<Args>(args)...); });
-#endif
-  callable(std::forward<Args>(args)...);
+/// A callable that runs none of the program's code, and only ends the sleep of that thread. With an
+/// empty `sleeper` it is like any other.
+template <typename F>
+struct Waking : F {
+  Waking(std::thread::id thread, F callable) : F(std::move(callable)), sleeper(thread) {}
+
+  std::thread::id sleeper;
+};
+
+template <typename F>
+struct Boxed {
+  template <typename... Args>
+  void operator()(Args&&... args) const {
+    (*callable)(std::forward<Args>(args)...);
+  }
+
+  std::unique_ptr<F> callable;
+};
+
+template <typename F>
+std::thread::id sleeper_of(const F& /*callable*/) {
+  return {};
+}
+template <typename F>
+std::thread::id sleeper_of(const Waking<F>& waking) {
+  return waking.sleeper;
+}
+template <typename F>
+std::thread::id sleeper_of(const Boxed<Waking<F>>& boxed) {
+  return boxed.callable->sleeper;
 }
 
 }  // namespace detail
@@ -55,13 +78,15 @@ class Function<void(Args...)> {
       if (!callable) return;
     }
     if constexpr (fits_inline<F>) {
-      ::new (storage_.data()) F(std::move(callable));
-      methods_ = &methods_of<F>;
+      place(std::move(callable));
     } else {
-      *this = Function([boxed = std::make_unique<F>(std::move(callable))](Args... args) {
-        (*boxed)(std::forward<Args>(args)...);
-      });
+      place(detail::Boxed<F>{std::make_unique<F>(std::move(callable))});
     }
+#ifndef LANDFALL_IS_BEING_BUILT  // Its own closures make no tasks. They only lead to the program's.
+    if constexpr (!std::is_empty_v<F> && !std::is_pointer_v<F>) {
+      if (CallScope::shares_closures() && sleeper() == std::thread::id()) share();
+    }
+#endif
   }
 
   Function(Function&& other) noexcept { take(other); }
@@ -83,6 +108,11 @@ class Function<void(Args...)> {
     return std::launder(reinterpret_cast<const F*>(storage_.data()));
   }
 
+  /// The thread that sleeps in `block_on`, if a call does nothing but wake it. Otherwise empty.
+  [[nodiscard]] std::thread::id sleeper() const {
+    return methods_ != nullptr ? methods_->sleeper(storage_.data()) : std::thread::id();
+  }
+
  private:
   static constexpr std::size_t inline_bytes = 48;
 
@@ -95,18 +125,30 @@ class Function<void(Args...)> {
     void (*call)(void* self, Args&&... args);
     /// Destroys `self`, after moving it to `target` if there is one.
     void (*relocate)(void* self, void* target);
+    std::thread::id (*sleeper)(const void* self);
   };
 
   template <typename F>
-  static constexpr Methods methods_of{[](void* self, Args&&... args) {
-                                        detail::call_with_its_tasks(*static_cast<F*>(self),
-                                                                    std::forward<Args>(args)...);
-                                      },
-                                      [](void* self, void* target) {
-                                        if (target != nullptr)
-                                          ::new (target) F(std::move(*static_cast<F*>(self)));
-                                        static_cast<F*>(self)->~F();
-                                      }};
+  static constexpr Methods methods_of{
+      [](void* self, Args&&... args) { (*static_cast<F*>(self))(std::forward<Args>(args)...); },
+      [](void* self, void* target) {
+        if (target != nullptr) ::new (target) F(std::move(*static_cast<F*>(self)));
+        static_cast<F*>(self)->~F();
+      },
+      [](const void* self) { return detail::sleeper_of(*static_cast<const F*>(self)); }};
+
+  template <typename F>
+  void place(F&& callable) {
+    ::new (storage_.data()) F(std::forward<F>(callable));
+    methods_ = &methods_of<F>;
+  }
+
+  [[gnu::noinline]] void share() {
+    Function own(std::move(*this));  // A constructor that throws would not destroy it.
+    place([shared = std::make_shared<Function>(std::move(own))](Args&&... args) {
+      CallScope::call(shared, [&] { (*shared)(std::forward<Args>(args)...); });
+    });
+  }
 
   void take(Function& other) {
     methods_ = std::exchange(other.methods_, nullptr);

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <memory>
 #include <span>
+#include <thread>
 #include <utility>
 
 #include "landfall/function.hpp"
@@ -19,6 +20,10 @@ class LANDFALL_API Job {
   /// Runs the callback and frees the job: call it exactly once. A callback that throws ends the
   /// process through std::terminate, as it would on a std::thread.
   virtual void run() noexcept = 0;
+
+  /// The thread that sleeps in `block_on`, if this job does nothing but wake it. Any thread may run
+  /// such a job, since it holds none of the program's code.
+  [[nodiscard]] virtual std::thread::id sleeper() const { return {}; }
 
   /// Belongs to whichever queue holds the job.
   Job* next = nullptr;

@@ -1,21 +1,16 @@
-# The task group round a callback holds its OpenMP worker
+# The task group round a callback held its OpenMP worker
 
-**Found.** By a model-made test of programs that follow the manual.
+**Found.** By model-made tests of [programs](../finds/programs.md) and of [teams](../finds/teams.md) (3 to 5).
 
-**Cause.** Under GCC a thread that waits for its group runs no other callback, and did not count as waiting.
+**Cause.** Under GCC each callback waited for its tasks, so that they could use its captures. Tasks that waited for later
+callbacks then held two threads each, and detached ones held one.
 
-**Fix.** Each `block_on` in another thread's task now counts one held thread too, and thread 0 steps in at
-once. The hang with `detach` is open. The closure must outlive its tasks, and OpenMP tells of their end only
-to a thread that waits in a group. Not waiting gives [wrong answers](clients-03-openmp-captures.md). Keeping
-closures until the region ends takes unbounded memory, and hangs a program that waits for a capture's
-destructor. A thread outside the team would share the number 0 with one that may be running tasks. So the
-queue names the cause after 8 s.
+**Fix.** No thread waits. [The closure is kept](../closures-without-a-wait.md) until its tasks have ended.
 
-**Test.** `programs/openmp_wait_stalls_a_second`. `programs/openmp_detached_tasks_hang` is expected to fail.
+**Test.** `programs/openmp_detached_tasks_hang`, `programs/openmp_wait_stalls_a_second`, `teams/held_threads_*` and
+`OpenMp.TasksThatAwaitLaterCallbacksHoldNoThreadAndKeepTheirClosures`.
 
-**Cost.** None measured.
+**Wrong guesses.** Held threads were first counted as waiting, so that the queue's own thread stepped in. That lost
+`threadprivate` sums.
 
-**Wrong guesses.** Held threads at first counted for the queue's own thread too. A model-made test then lost
-`threadprivate` sums to it, with five tasks in `block_on` on a team of eight. That program now hangs, with the
-message. 0.4 ran it rightly. Letting any thread run the callback of `block_on` is [left to
-try](../hangs-left-in-the-adapters.md#left-to-try).
+**Cost.** One allocation for each callback with captures, and a dependence on libgomp's layout, which is checked at run time.

@@ -121,6 +121,10 @@ class Operation : public std::enable_shared_from_this<Operation> {
       if (operation_) --operation_->outstanding_;
     }
     std::shared_ptr<Operation> redeem() { return std::move(operation_); }
+    [[nodiscard]] std::thread::id sleeper() const {
+      const Setting& setting = operation_->setting_;
+      return setting.needs_no_worker ? setting.callback.sleeper() : std::thread::id();
+    }
 
    private:
     std::shared_ptr<Operation> operation_;
@@ -129,12 +133,14 @@ class Operation : public std::enable_shared_from_this<Operation> {
   /// The first step, of an operation that had to wait for its tags or that has nothing to post.
   struct Resumption final : Job {
     void run() noexcept override;
+    [[nodiscard]] std::thread::id sleeper() const override { return claim->sleeper(); }
     std::optional<Claim> claim;
   };
 
   /// The last step of an operation whose others needed no worker.
   struct Conclusion final : Job {
     void run() noexcept override;
+    [[nodiscard]] std::thread::id sleeper() const override { return claim->sleeper(); }
     std::optional<Claim> claim;
   };
 

@@ -107,8 +107,10 @@ OperationId subscribe(const Channel& channel, TagRange tags, SubscriptionLimits 
                       MessageHandler handler, Callback ended, Extras extras,
                       HandlerOptions options) {
   const bool is_valid = handler && tags.first <= tags.last && limits.messages > 0;
-  auto on_message = [core = Inside::core_of(channel), handler = std::move(handler)](
-                        Operation& message) { handler(Message(core, message)); };
+  auto on_message = [core = Inside::core_of(channel), handler = std::make_shared<MessageHandler>(
+                                                          std::move(handler))](Operation& message) {
+    CallScope::call(handler, [&] { (*handler)(Message(core, message)); });
+  };
   return post_standing(channel,
                        {.tags = tags,
                         .limits = limits,
@@ -120,11 +122,14 @@ OperationId subscribe(const Channel& channel, TagRange tags, SubscriptionLimits 
 OperationId on_offer(const Channel& channel, TagRange tags, OfferHandler handler, Callback ended,
                      Extras extras, HandlerOptions options) {
   const bool is_valid = handler && tags.first <= tags.last;
-  auto on_offer = [core = Inside::core_of(channel), handler = std::move(handler)](
+  auto on_offer = [core = Inside::core_of(channel),
+                   handler = std::make_shared<OfferHandler>(std::move(handler))](
                       std::uint64_t id, const protocol::Envelope& envelope) {
     const protocol::Key& key = envelope.key;
-    handler(Offer(core, OperationId{id}, key.channel, key.peer, key.tag, envelope.size,
-                  envelope.header));
+    CallScope::call(handler, [&] {
+      (*handler)(Offer(core, OperationId{id}, key.channel, key.peer, key.tag, envelope.size,
+                       envelope.header));
+    });
   };
   return post_standing(channel,
                        {.tags = tags, .at_once = options.at_once, .on_offer = std::move(on_offer)},
@@ -154,9 +159,10 @@ Callback begin_work(const Channel& channel, Callback callback, bool holds_drains
                              .channel = channel.id(),
                              .alarm = callback && !awaited ? nullptr : alarm,
                              .awaited = awaited};
+  const std::thread::id sleeper = callback.sleeper();
   // The hold keeps the core.
-  return [hold = Hold(core, terms), &loop = core->loop, id = channel.id(), awaited,
-          callback = std::move(callback)](Completion done) mutable {
+  auto end_work = [hold = Hold(core, terms), &loop = core->loop, id = channel.id(), awaited,
+                   callback = std::move(callback)](Completion done) mutable {
     if (!callback) return hold.end(std::move(done.error));
     if (awaited && !done.ok()) {
       const protocol::AllocationScope scope(true);
@@ -172,6 +178,7 @@ Callback begin_work(const Channel& channel, Callback callback, bool holds_drains
     tell_of_failure(awaited ? nullptr : loop.unheard_failures(), id,
                     [&] { callback(std::move(done)); });
   };
+  return Waking(sleeper, std::move(end_work));
 }
 
 Function<void()> telling_of(const Channel& channel, const Error& failure, Function<void()> job) {

@@ -28,7 +28,7 @@ class OrderedQueue::Strand final : public Job,
   void run() noexcept override {
     auto self = std::move(self_);
     const std::size_t seen = pushes_.load();
-    waiting_.take().run_all();
+    for (Batch jobs = waiting_.take(); !jobs.empty();) CallScope::run_part(this, jobs.pop());
     detail::hand_over_at(this);
     if (pushes_.fetch_sub(seen) != seen) schedule(std::move(self));
   }

@@ -166,6 +166,106 @@ TEST_F(OneTbb, ADrainReportsAFailedSendThatNoNodeOfTheGraphTakes) {
             ErrorCode::too_large);
 }
 
+/// A graph with one send that fails. The parameter says whether it uses a plain `put_into`.
+class OneTbbFailedSend : public OneTbb, public testing::WithParamInterface<bool> {
+ protected:
+  using Sender = tbb::flow::async_node<onetbb::Send, Completion>;
+
+  void post_with(std::initializer_list<tbb::flow::receiver<Completion>*> successors) {
+    Sender& sender = GetParam() ? plain_ : node_;
+    for (auto* const successor : successors) make_edge(sender, *successor);
+    check.try_put({});
+    graph.wait_for_all();  // A graph forgets a cancel from before its first task.
+    sender.try_put({channel.rank(), 0, outbox[0]});
+    if (GetParam()) is_posted_.wait();
+  }
+
+  /// Returns what a drain then reports.
+  ErrorCode fail_the_send() {
+    channel.receive(channel.rank(), 0, {}, [](const Completion&) {});
+    graph.wait_for_all();
+    return block_on([](Callback done) { node->drain(std::move(done)); }).error.code;
+  }
+
+  tbb::flow::graph graph;
+  std::function<void(const Completion&)> on_check = [](const Completion&) {};
+  tbb::flow::function_node<Completion> check{graph, tbb::flow::unlimited,
+                                             [this](const Completion& done) { on_check(done); }};
+
+ private:
+  std::latch is_posted_{1};
+  onetbb::SendNode node_{graph, channel};
+  Sender plain_{graph, tbb::flow::unlimited,
+                [this](const onetbb::Send& send, Sender::gateway_type& gateway) {
+                  send.post(channel, onetbb::put_into(gateway));
+                  is_posted_.count_down();
+                }};
+};
+
+TEST_P(OneTbbFailedSend, GoesToADrainAfterACancel) {
+  post_with({&check});
+  graph.cancel();
+  EXPECT_EQ(fail_the_send(), ErrorCode::too_large);
+}
+
+TEST_P(OneTbbFailedSend, GoesToADrainIfACancelDropsTheTaskThatHasTakenIt) {
+  // A sequencer's body runs inside the put, before the other successor's task can start. It keeps
+  // no copy, since it has had a message of that number.
+  tbb::flow::sequencer_node<Completion> cancel(graph, [&](const Completion& done) {
+    if (done.error) graph.cancel();
+    return std::size_t{0};
+  });
+  Completion first;
+  ASSERT_TRUE(cancel.try_put({}) && cancel.try_get(first));
+  post_with({&check, &cancel});
+  on_check = [](const Completion&) { ADD_FAILURE() << "the task was not dropped"; };
+  EXPECT_EQ(fail_the_send(), ErrorCode::too_large);
+}
+
+TEST_P(OneTbbFailedSend, IsHeardByANodeThatChecksItAndThenCancels) {
+  post_with({&check});
+  on_check = [&](const Completion& done) {
+    if (!done.ok()) graph.cancel();
+  };
+  EXPECT_EQ(fail_the_send(), ErrorCode::ok);
+  EXPECT_TRUE(graph.is_cancelled());
+}
+
+TEST_P(OneTbbFailedSend, IsHeardByAnyNodeOfAGraphThatGoesOn) {
+  post_with({&check});
+  ErrorCode seen = ErrorCode::ok;
+  on_check = [&](const Completion& done) { seen = done.error.code; };
+  EXPECT_EQ(fail_the_send(), ErrorCode::ok);
+  EXPECT_EQ(seen, ErrorCode::too_large);
+}
+
+INSTANTIATE_TEST_SUITE_P(PlainPutInto, OneTbbFailedSend, testing::Bool());
+
+TEST_F(OneTbb, EveryThreadMayBeInBlockOnInsideACallbackAndNoOtherStartsMeanwhile) {
+  for (const int slots : {1, 2}) {
+    tbb::task_arena small(slots, 0);
+    std::atomic<int> inside = 0;
+    std::latch finished(slots + 2);
+    onetbb::ArenaQueue queue(small);
+    const Node alone = Node::join({}, queue);
+    for (int job = 0; job < slots + 2; ++job) {
+      submit(queue, [&, job] {
+        EXPECT_LE(++inside, slots);
+        if (job == 0) block_on_success([&](Callback then) { alone.barrier(std::move(then)); });
+        // Too many to wait for a tick of the watchdog in each.
+        for (int round = 0; round < 1000; ++round) {
+          alone.send(0, job, {}, {});
+          block_on_success([&](Callback then) { alone.receive(0, job, {}, std::move(then)); });
+        }
+        --inside;
+        finished.count_down();
+      });
+    }
+    finished.wait();
+    block_on_success([&](Callback then) { alone.drain(std::move(then)); });
+  }
+}
+
 TEST_F(OneTbb, FlowGraphDoesNotWaitForACallbackThatWasRefused) {
   using Sender = tbb::flow::async_node<int, Completion>;
   const std::vector<std::byte> record(Options().copy_budget_bytes + 1);

@@ -5,6 +5,7 @@
 #include <future>
 #include <random>
 
+#include "landfall/ordered_queue.hpp"
 #include "two_ranks.hpp"
 
 namespace landfall::test {
@@ -492,6 +493,83 @@ TEST_F(OpenMp, ACallbackPassesMoreTasksThanTheRuntimeQueues) {
   };
   queue->run(start, 4);
   EXPECT_GT(intact, 2000);
+}
+
+/// Makes a task that depends on `*event`, and that only then reads `*capture`.
+void use_after_an_event(omp_event_handle_t* event, const std::shared_ptr<Tag>* capture,
+                        std::atomic<Tag>* sum) {
+  omp_event_handle_t own{};
+#pragma omp task detach(own) depend(out : *event)
+  std::this_thread::yield();
+  *event = own;
+#pragma omp task depend(in : *event)
+  *sum += **capture;
+}
+
+TEST_F(OpenMp, TasksThatAwaitLaterCallbacksHoldNoThreadAndKeepTheirClosures) {
+  if (!openmp::detail::tasks_use_closures) GTEST_SKIP() << "Clang's tasks copy their captures";
+  OrderedQueue ordered(*queue);
+  for (ReadyQueue* const used : std::array<ReadyQueue*, 2>{queue, &ordered}) {
+    std::array<omp_event_handle_t, 20> events{};
+    std::atomic<std::size_t> made = 0;
+    std::atomic<Tag> sum = 0;
+    const auto start = [&](const Finish& finish) {
+      // The region ends only if the last closure is destroyed while it is open.
+      const std::shared_ptr<Tag> three(new Tag(3), [&, finish](const Tag* value) {
+        delete value;
+        EXPECT_EQ(sum, 3 * events.size());
+        finish({});
+      });
+      for (omp_event_handle_t& event : events) {
+        submit(*used, [&, three] {
+          use_after_an_event(&event, &three, &sum);
+          if (++made == events.size())
+            submit(*used, [&] { std::ranges::for_each(events, omp_fulfill_event); });
+        });
+      }
+    };
+    queue->run(start, 3);
+  }
+}
+
+TEST_F(OpenMp, AClosureWithoutTasksEndsBeforeTheNextOrderedCallback) {
+  OrderedQueue ordered(*queue);
+  std::promise<void> last_ran;
+  const auto capture = std::make_shared<int>();
+  const auto start = [&](const Finish& finish) {
+    Batch batch(Job::from([&] { make_a_task([&] { last_ran.get_future().wait(); }); }));
+    batch.push(Job::from([capture] {}));
+    batch.push(Job::from([&, finish] {
+      EXPECT_EQ(capture.use_count(), 1);
+      last_ran.set_value();
+      finish({});
+    }));
+    ordered.push(std::move(batch));
+  };
+  queue->run(start, 3);
+}
+
+void in_a_region(const Work& work) {
+#pragma omp parallel num_threads(1)
+  work();
+}
+
+TEST_F(OpenMp, ATaskMayWaitInARegionOfItsOwnAfterTheFinish) {
+  std::atomic<bool> has_started = false;
+  const Work wait = [&] {
+    has_started = true;
+    std::this_thread::sleep_for(
+        100ms);  // The hard case is a wait after the dispatcher has stopped.
+    for (; intact < 100; ++intact)
+      block_on_success([](Callback done) { node->drain(std::move(done)); });
+  };
+  const auto start = [&](const Finish& finish) {
+    finish({});
+    submit(*queue, [&] { make_a_task([&] { in_a_region(wait); }); });
+    EXPECT_TRUE(comes_true([&] { return has_started.load(); }));
+  };
+  queue->run(start, 3);
+  EXPECT_EQ(intact, 100);
 }
 
 TEST_F(OpenMp, ATeamOfOneRunsNoCallbackBesideASlowOne) {

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A model-made test of a task that waits for blocks, under an OrderedQueue. CONTROL=1 leaves that queue out.
-# Known issue: the task lacks its blocks
 source "$(dirname "$0")/../adapters/lib.sh"
 build team_cases -fopenmp
 job 25 -n 2 -- ./team_cases ordered_wait

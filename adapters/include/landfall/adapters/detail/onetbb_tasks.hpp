@@ -27,6 +27,7 @@
 #include <optional>
 #include <thread>
 #include <utility>
+#include <vector>
 
 #include "landfall/adapters/detail/busy_time.hpp"
 #include "landfall/adapters/detail/onetbb_cores.hpp"
@@ -65,7 +66,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
   /// caller would pass on its isolation to the tasks, and its blocked signals to new workers.
   void push(Batch batch) noexcept override {
     jobs_.push(std::move(batch));
-    watchdog_.notice();
+    wakes_sleepers_ ? watchdog_.look_now() : watchdog_.notice();
     if ((is_enqueued_ && is_runner_due_) || is_wake_due_.exchange(true)) return;
     if (!relaying_) return run();
     relay_->push(Batch(this));
@@ -206,10 +207,26 @@ class ArenaTasks final : public ReadyQueue, private Job {
 
   /// On the watchdog.
   void look() {
-    if (watchdog_.waited() >= Watchdog::tick) {
+    const bool is_stuck = watchdog_.waited() >= Watchdog::tick;
+    if (is_stuck) {
       is_passed_over_ = unstarted_ > 0;
       wake_unless_stopped();
     }
+    if (is_stuck || wakes_sleepers_) wake_sleepers();
+  }
+
+  /// Ends the waits of jobs that are in `block_on`, which needs no thread of the arena. Other
+  /// threads' waits keep their place, since a program may count on earlier callbacks having run.
+  void wake_sleepers() {
+    std::vector<std::thread::id> threads;
+    std::unique_lock lock(mutex_);
+    for (const auto& [frame, runner] : running_) threads.push_back(runner.thread);
+    lock.unlock();
+    Batch wake_ups = jobs_.take_those_that_wake(threads);
+    const Clock::time_point now = Clock::now();
+    if (!wake_ups.empty()) last_woken_at_ = now;
+    wakes_sleepers_ = now < last_woken_at_ + Watchdog::tick;
+    wake_ups.run_all();
   }
 
   /// It leaves the jobs to the runner, since a thread takes no signal while it is inside one. But a
@@ -380,6 +397,8 @@ class ArenaTasks final : public ReadyQueue, private Job {
   std::atomic<bool> is_passed_over_{false};
   std::atomic<Clock::time_point> stall_ends_{};
   std::atomic<std::uint64_t> last_stalled_job_{0};
+  std::atomic<bool> wakes_sleepers_{false};  ///< At once, since it has just had to.
+  Clock::time_point last_woken_at_{};
   std::atomic<bool> relaying_{true};
   std::atomic<bool> stopped_{false};
   std::atomic<unsigned> worker_count_{0};

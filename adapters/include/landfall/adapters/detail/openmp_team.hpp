@@ -1,10 +1,11 @@
-// Runs jobs as tasks of an OpenMP team, with standard directives only.
+// Runs jobs as tasks of an OpenMP team.
 //
 // Only a member of a team can give it tasks. So the team's first thread, the dispatcher, sleeps
 // until jobs come and then creates "runner" tasks, each of which runs jobs until none is left.
 //
-// The dispatcher runs overdue jobs itself, and after the close it runs tasks. Meanwhile an idle
-// runner, or a member that is in `block_on`, hands out the jobs.
+// The dispatcher runs overdue jobs itself. It goes on until the jobs from before the close have
+// ended, and under GCC their tasks too. Then it runs tasks. Meanwhile an idle runner, or a member
+// that is in `block_on`, hands out the jobs.
 //
 // Outside a region, or while the whole team is in `block_on`, the queue's own threads run them: the
 // stand-in, or a spare while that one waits. All these have the thread number 0, by which programs
@@ -14,6 +15,7 @@
 #include <omp.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <chrono>
 #include <memory>
@@ -99,6 +101,10 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
       const Role member(*this, {.is_member = true, .has_the_turn = is_first});
       // The threads run their tasks here, while they are still confined.
 #pragma omp barrier
+      if (is_first) {
+        closures_.collect();
+        closures_.destroy_unused();
+      }
     }
     workers_ = 1;
     is_open_ = false;
@@ -126,6 +132,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   }
 
  private:
+  using Tasks = Closures::Tasks;
   using Watchdog = landfall::detail::Watchdog;
 
   /// What the calling thread is, except while it sleeps in `block_on`.
@@ -154,9 +161,12 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
         team_.call_own_threads();
         return Watchdog::patience;
       }
+      if (!team_.is_dispatching_) team_.collect_closures();
       if (team_.needs_own_threads()) {
         team_.call_own_threads();
-      } else if (team_.has_closed_ && team_.jobs_.size() > 0 && omp_get_level() == level_ &&
+      } else if (team_.has_closed_ && omp_get_level() != level_) {
+        team_.jobs_.take_those_that_wake(std::array{std::this_thread::get_id()}).run_all();
+      } else if (team_.has_closed_ && team_.jobs_.size() > 0 &&
                  team_.unstarted_ < most_unstarted * team_.workers_) {
         team_.make_a_runner(/*is_in_a_wait=*/true);
       }
@@ -170,9 +180,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     }
 
     void count(int change) {
-      if (!kind_.is_member) return;
-      team_.waiting_members_ += change;
-      if (jobs_on_this_thread_ == 0) team_.waiting_helpers_ += change;
+      if (kind_.is_member) team_.waiting_members_ += change;
     }
 
     Team& team_;
@@ -188,23 +196,37 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   /// of a thread that is just falling asleep. So while runners stay unstarted, this makes more.
   void dispatch() {
     is_dispatching_ = true;
-    auto retry = first_retry;
-    for (bool is_overdue = false; !may_close();) {
+    Clock::duration retry = first_retry;
+    for (bool is_overdue = false; !may_close(); collect_closures()) {
       const std::size_t wanted = std::min<std::size_t>(jobs_.size(), workers_);
       const std::size_t unstarted = unstarted_;
       for (std::size_t n = unstarted; n < wanted; ++n) make_a_runner();
       if (is_overdue && wanted > 0 && unstarted >= wanted) make_a_runner();
       if (wanted > 0 && needs_thread_zero() && run_one_on_the_dispatcher()) continue;
 
-      if (wanted == 0 && unstarted == 0) {
+      if (wanted == 0 && unstarted == 0 && !closures_.has_tasks()) {
         dispatcher_.sleep();
         is_overdue = false;
       } else {
-        is_overdue = !dispatcher_.sleep_for(retry);
+        // `run` should return soon after the last task has ended.
+        const bool is_closing = must_close_ && wanted == 0 && owed_ == 0;
+        is_overdue = !dispatcher_.sleep_for(is_closing ? retry / 32 : retry);
       }
-      retry = is_overdue ? std::min(2 * retry, longest_retry) : first_retry;
+      retry = is_overdue ? std::min<Clock::duration>(2 * retry, longest_retry) : first_retry;
     }
     is_dispatching_ = false;
+  }
+
+  /// Has a job destroy the closures whose tasks have ended. It takes at most a tenth of the time.
+  void collect_closures() {
+    if (!closures_.has_tasks()) return;
+    const Clock::time_point start = Clock::now();
+    if (start < next_collection_.load()) return;
+    const bool is_due = closures_.collect();
+    const Clock::time_point end = Clock::now();
+    next_collection_ = end + std::min<Clock::duration>(9 * (end - start), longest_retry);
+    if (is_due) push(Batch(Job::from([this] { closures_.destroy_unused(); })));
+    if (may_close()) dispatcher_.wake();
   }
 
   bool run_one_on_the_dispatcher() {
@@ -213,7 +235,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     needs_a_deputy_ = true;
     if (unstarted_ == 0) make_a_runner();
     // With full queues there may be no runner to become the deputy, and the job may need one.
-    const bool may_run = unstarted_ > 0 || runners_ > 0 || blocked_members() >= workers_;
+    const bool may_run = unstarted_ > 0 || runners_ > 0 || waiting_members_ >= workers_;
     if (!may_run) give_up_the_turn();
     const bool has_run = may_run && run_one_with_the_turn();
     needs_a_deputy_ = false;
@@ -225,7 +247,9 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   void make_a_runner(bool is_in_a_wait = false) {
     const int maker = omp_get_thread_num();
     ++unstarted_;
-#pragma omp task priority(omp_get_max_task_priority()) firstprivate(maker, is_in_a_wait)
+    // After the close, a steady stream of jobs must not keep the last tasks from running.
+    const int urgency = must_close_ && waiting_members_ == 0 ? 0 : omp_get_max_task_priority();
+#pragma omp task priority(urgency) firstprivate(maker, is_in_a_wait)
     // A runtime whose queues are full runs a task at once, in the middle of its maker's work.
     if (omp_get_thread_num() == maker) {
       --unstarted_;
@@ -245,7 +269,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     const bool is_owed = begin_to_owe();
     for (;; ++runners_) {
       while (Job* const job = next_job()) {
-        run_in_the_team(job);
+        closures_.run(job, is_owed ? Tasks::owed : Tasks::left);
         // Otherwise a steady stream would keep the region open.
         if (must_close_ && waiting_members_ == 0) break;
       }
@@ -253,6 +277,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
       if (!needs_a_deputy_ || has_a_deputy_) break;  // Else the dispatcher may count on this one.
     }
     if (is_owed) end_owing();
+    if (must_close_ && jobs_.size() > 0) dispatcher_.wake();
   }
 
   /// While the dispatcher is in a job, one runner waits for the next as its deputy.
@@ -260,17 +285,12 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     Job* job = jobs_.pop();
     while (job == nullptr && needs_a_deputy_ && !has_a_deputy_.exchange(true)) {
       if (jobs_.size() == 0) deputy_.sleep_for(first_retry);
+      collect_closures();
       has_a_deputy_ = false;
       job = jobs_.pop();
     }
     if (job != nullptr && needs_a_deputy_ && unstarted_ < workers_) make_a_runner();
     return job;
-  }
-
-  void run_in_the_team(Job* job) {
-    ++jobs_on_this_thread_;
-    closures_.run(job);
-    --jobs_on_this_thread_;
   }
 
   void work_alone() {
@@ -283,15 +303,10 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   /// On thread 0 of the team.
   bool run_one_with_the_turn() {
     const Role alone(*this, {.is_member = true, .has_the_turn = true});
+    const Tasks tasks = must_close_ ? Tasks::left : Tasks::owed;
     Job* const job = jobs_.pop();
     if (job == nullptr) return false;
-    if (members_ > 1) {
-      run_in_the_team(job);
-    } else {
-      // No other thread would run the job's tasks while this one slept.
-#pragma omp taskgroup
-      run_in_the_team(job);
-    }
+    closures_.run(job, waiting_members_ + 1 >= members_ ? Tasks::awaited : tasks);
     return true;
   }
 
@@ -320,15 +335,11 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   }
 
   [[nodiscard]] bool may_close() const {
-    return must_close_ && owed_ == 0 && waiting_members_ == 0;
+    return must_close_ && owed_ == 0 && !closures_.has_owed_tasks() && waiting_members_ == 0;
   }
 
-  /// Those in `block_on`, and those that are held until such a member's task has ended.
-  [[nodiscard]] unsigned blocked_members() const {
-    return waiting_members_ + std::min(waiting_helpers_.load(), closures_.held_threads());
-  }
   [[nodiscard]] bool needs_thread_zero() const {
-    return is_overdue_ || blocked_members() >= workers_;
+    return is_overdue_ || waiting_members_ >= workers_;
   }
   [[nodiscard]] bool needs_own_threads() const { return !is_open_ || waiting_members_ >= members_; }
 
@@ -385,12 +396,11 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     return job != nullptr;
   }
 
-  static inline thread_local unsigned jobs_on_this_thread_ = 0;
-
   landfall::detail::WaitingJobs jobs_;
   landfall::detail::BusyTime waiting_for_;
   landfall::detail::WakeUp dispatcher_;
-  Closures closures_;
+  Closures closures_{dispatcher_};
+  std::atomic<Clock::time_point> next_collection_{};
   std::atomic<bool> is_open_{false};
   std::atomic<bool> must_close_{false};
   std::atomic<bool> has_closed_{false};  ///< Only the tasks are left.
@@ -413,7 +423,6 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   std::atomic<unsigned> owed_{0};     ///< Threads in jobs that began before the close.
   std::atomic<unsigned> waiting_{0};  ///< Threads in `block_on`.
   std::atomic<unsigned> waiting_members_{0};
-  std::atomic<unsigned> waiting_helpers_{0};  ///< Those of them in a task of another thread's job.
   std::atomic<bool> is_dispatching_{false};
   std::atomic<bool> is_overdue_{false};  ///< Until a runner starts again.
   std::atomic<bool> needs_a_deputy_{false};
@@ -423,8 +432,8 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   landfall::detail::SpareThreads spares_;
   Watchdog watchdog_{
       jobs_,
-      "every thread of the OpenMP team is busy or waits. Under GCC, a task that waits also holds "
-      "the thread of its callback. Continue from the later callback instead"};
+      "every thread of the OpenMP team is busy or waits. Wait with block_on, or continue from the "
+      "later callback instead"};
 };
 
 }  // namespace landfall::openmp::detail
