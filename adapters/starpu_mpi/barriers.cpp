@@ -1,6 +1,8 @@
 #include "barriers.hpp"
 
+#include <algorithm>
 #include <array>
+#include <cstring>
 #include <optional>
 #include <thread>
 
@@ -10,27 +12,70 @@
 
 namespace landfall::starpu_mpi {
 
-void Barriers::meet(const std::vector<int>& members) {
-  wait_for(members, [&](Callback then) { collectives_of(members).barrier(std::move(then)); });
+// An invitation is the members, followed by the barrier's name.
+void Barriers::serve(const Channel& invitations) {
+  invitations_ = invitations;
+  invitations.subscribe(0, {}, [this](Message invitation) {
+    std::vector<std::uint64_t> words(invitation.bytes().size() / sizeof(std::uint64_t));
+    std::memcpy(words.data(), invitation.bytes().data(), invitation.bytes().size());
+    const BarrierName name{words.back()};
+    if (!claim_mpi_barrier(name)) return;
+    const auto stand_in = [this, name, members = std::vector<int>(words.begin(), words.end() - 1)] {
+      const Barrier barrier{.members = members, .name = name, .stands_in = true};
+      invite_the_next_member(barrier);
+      take_part(barrier);
+    };
+    const std::lock_guard lock(mutex_);
+    stand_ins_.remove_if([](const std::future<void>& earlier) {
+      return earlier.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+    });
+    stand_ins_.push_back(std::async(std::launch::async, stand_in));
+  });
+}
+
+void Barriers::invite_to_pending_ones() {
+  const std::lock_guard lock(mutex_);
+  for (const Barrier* barrier : pending_) invite_the_next_member(*barrier);
+}
+
+void Barriers::invite_the_next_member(const Barrier& barrier) {
+  if (barrier.name == BarrierName::none) return;
+  const std::vector<int>& members = barrier.members;
+  const auto next = std::ranges::find(members, static_cast<int>(invitations_->rank())) + 1;
+  const auto words = std::make_shared<std::vector<std::uint64_t>>(members.begin(), members.end());
+  words->push_back(static_cast<std::uint64_t>(barrier.name));
+  // It fails only if that rank has left or is lost, which fails the barrier too.
+  invitations_->send(next != members.end() ? *next : members.front(), 0, *words,
+                     [words](const Completion&) {});
+}
+
+bool Barriers::meet(const std::vector<int>& members, BarrierName name) {
+  return take_part({.members = members, .name = name, .settles = wait_for_work});
+}
+
+void Barriers::settle(const std::vector<int>& members) {
+  take_part({.members = members, .settles = true});
 }
 
 // A message may wake a member that has settled, whose callback may send the next. So rounds go on
 // until nothing is pending, or until nothing has changed anywhere between two of them.
-void Barriers::settle(const std::vector<int>& members) {
+bool Barriers::take_part(const Barrier& barrier) {
   std::optional<std::uint64_t> changes_before;
-  enum : std::uint8_t { pending, changed, over_budget };
-  std::array<std::int64_t, 3> sums{};
+  enum : std::uint8_t { pending, changed, over_budget, stand_ins };
+  std::array<std::int64_t, 4> sums{};
   do {
     const bool awaits_budget = sums[over_budget] > 0 && sums[changed] == 0;
-    const Transfers::Counts counts = transfers_.settle();
-    sums = {counts.pending, changes_before != counts.changes ? 1 : 0, counts.over_budget};
+    const Transfers::Counts counts = barrier.settles ? transfers_.settle() : Transfers::Counts{};
+    sums = {counts.pending, changes_before != counts.changes ? 1 : 0, counts.over_budget,
+            barrier.stands_in ? 1 : 0};
     changes_before = counts.changes;
-    wait_for(members, [&](Callback then) {
+    wait_for(barrier, [&](Callback then) {
       // Inside the wait, so that `Deadlocks` finds this rank stuck and raises the budget.
       if (awaits_budget) std::this_thread::sleep_for(std::chrono::milliseconds(50));
-      collectives_of(members).allreduce(sums, Reduce::sum, std::move(then));
+      collectives_of(barrier.members).allreduce(sums, Reduce::sum, std::move(then));
     });
   } while ((sums[pending] > 0 && sums[changed] > 0) || sums[over_budget] > 0);
+  return sums[stand_ins] > 0;
 }
 
 bool Barriers::are_pending() {
@@ -41,7 +86,8 @@ bool Barriers::are_pending() {
 std::vector<Rank> Barriers::awaited_members() {
   const std::lock_guard lock(mutex_);
   std::vector<Rank> ranks;
-  for (const auto* members : pending_) ranks.insert(ranks.end(), members->begin(), members->end());
+  for (const Barrier* barrier : pending_)
+    ranks.insert(ranks.end(), barrier->members.begin(), barrier->members.end());
   return ranks;
 }
 
@@ -58,10 +104,11 @@ Collectives& Barriers::collectives_of(const std::vector<int>& members) {
   return group->second.collectives;
 }
 
-void Barriers::wait_for(const std::vector<int>& members, Function<void(Callback)> post) {
-  const ProgramWaits waits;
+void Barriers::wait_for(const Barrier& barrier, Function<void(Callback)> post) {
+  std::optional<ProgramWaits> waits;
+  if (!barrier.stands_in) waits.emplace();
   std::unique_lock lock(mutex_);
-  const auto entry = pending_.insert(pending_.end(), &members);
+  const auto entry = pending_.insert(pending_.end(), &barrier);
   lock.unlock();
   check(block_on(std::move(post)));
   lock.lock();

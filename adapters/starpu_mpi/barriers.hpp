@@ -4,22 +4,37 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "landfall/collectives.hpp"
 #include "landfall/node.hpp"
+#include "names.hpp"
 #include "transfers.hpp"
 
 namespace landfall::starpu_mpi {
 
 /// Barriers among ranks of the job. Communicators with the same members share theirs, since ranks
 /// that entered two in different orders would wait for ever on MPI.
+///
+/// StarPU's own barrier is one `MPI_Barrier`, so some members may call that instead. A member that
+/// waits invites the next. If that one's program is in `MPI_Barrier`, a thread stands in for it,
+/// and the others then call `MPI_Barrier` too.
 class Barriers {
  public:
+  /// Whether `starpu_mpi_barrier` does so in this version.
+  static constexpr bool wait_for_work = STARPU_MINOR_VERSION == 3;
+
   Barriers(Transfers& transfers, const std::shared_future<Node>& node)
       : transfers_(transfers), node_(node) {}
 
-  void meet(const std::vector<int>& members);
+  /// Takes invitations from now on.
+  void serve(const Channel& invitations);
+  /// Call it now and then.
+  void invite_to_pending_ones();
+
+  /// For `starpu_mpi_barrier`. Returns whether some member is in `MPI_Barrier`.
+  [[nodiscard]] bool meet(const std::vector<int>& members, BarrierName name);
   /// Returns once no member has a task left, nor a transfer that could end if they all waited here.
   /// That includes a send that needs a larger early budget, since the program may reuse its memory.
   void settle(const std::vector<int>& members);
@@ -32,15 +47,26 @@ class Barriers {
     std::vector<int> members;
     Collectives collectives;
   };
+  struct Barrier {
+    const std::vector<int>& members;
+    BarrierName name = BarrierName::none;
+    bool settles = false;
+    bool stands_in = false;
+  };
 
   Collectives& collectives_of(const std::vector<int>& members);
-  void wait_for(const std::vector<int>& members, Function<void(Callback)> post);
+  /// Returns whether any member had a stand-in.
+  bool take_part(const Barrier& barrier);
+  void wait_for(const Barrier& barrier, Function<void(Callback)> post);
+  void invite_the_next_member(const Barrier& barrier);
 
   Transfers& transfers_;
   const std::shared_future<Node>& node_;
+  std::optional<Channel> invitations_;
   std::mutex mutex_;
   std::map<ChannelId, Group> groups_;
-  std::list<const std::vector<int>*> pending_;
+  std::list<const Barrier*> pending_;
+  std::list<std::future<void>> stand_ins_;  ///< Last, since it waits for their threads.
 };
 
 }  // namespace landfall::starpu_mpi

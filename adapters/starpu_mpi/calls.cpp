@@ -124,6 +124,11 @@ std::optional<std::vector<int>> members_to_meet(MPI_Comm comm) {
   return runtime != nullptr ? runtime->communicators().members_of(comm) : std::nullopt;
 }
 
+int meet(const std::vector<int>& members, MPI_Comm comm) {
+  const bool needs_mpi = runtime->barriers().meet(members, name_the_next_barrier(comm));
+  return needs_mpi ? enter_the_named_barrier(comm) : 0;
+}
+
 void end_the_runtime() {
   if (runtime != nullptr) runtime->settle_with_all();
   delete std::exchange(runtime, nullptr);
@@ -290,11 +295,8 @@ int starpu_mpi_shutdown() { return shut_down(LANDFALL_REPLACED(starpu_mpi_shutdo
 
 /// In this version it waits for all work first, and `starpu_mpi_wait_for_all` calls it.
 int starpu_mpi_barrier(MPI_Comm comm) {
-  if (const auto members = members_to_meet(comm)) {
-    runtime->barriers().settle(*members);
-    return 0;
-  }
-  if (runtime != nullptr) runtime->transfers().settle();
+  if (const auto members = members_to_meet(comm)) return meet(*members, comm);
+  if (runtime != nullptr && runtime->transfers().settle().over_budget > 0) runtime->settle_alone();
   const int result = MPI_Barrier(comm);
   if (runtime != nullptr) runtime->transfers().settle();  // For what the others sent before it.
   return result;
@@ -311,9 +313,7 @@ int starpu_mpi_shutdown_comm(MPI_Comm comm) {
 
 int starpu_mpi_barrier(MPI_Comm comm) {
   const auto members = members_to_meet(comm);
-  if (!members) return MPI_Barrier(comm);
-  runtime->barriers().meet(*members);
-  return 0;
+  return members ? meet(*members, comm) : MPI_Barrier(comm);
 }
 
 int starpu_mpi_wait_for_all(MPI_Comm comm) {

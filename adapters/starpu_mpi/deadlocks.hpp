@@ -13,6 +13,9 @@ namespace landfall::starpu_mpi {
 /// StarPU-MPI keeps any number of early messages, and a program may need more of its sends to
 /// finish than the budget holds. This raises the budget, but only when nothing else can happen:
 /// this rank is stuck, and so is every rank that it waits for, directly or through others.
+///
+/// A wait outside StarPU looks like work. So a rank whose transfers have stood still for long is
+/// presumed to be stuck, and a rank that a barrier does not include is not waited for at all.
 class Deadlocks {
  public:
   Deadlocks(Transfers& transfers, Receiver& receiver, Barriers& barriers)
@@ -24,10 +27,16 @@ class Deadlocks {
   void look();
 
  private:
-  /// The ranks that this one waits for, if it has been stuck since the look before the last.
-  std::vector<Rank> awaited();
-  std::vector<Rank> ask(Rank rank);
-  /// The count of changes, if the program waits and no task or transfer is under way.
+  struct Wait {
+    std::vector<Rank> ranks;  ///< None if the rank is not stuck.
+    bool is_sure = false;
+  };
+
+  /// This rank's, if it has been stuck since the look before the last.
+  Wait own_wait();
+  Wait ask(Rank rank);
+  void demand_room_outside_the_barriers();
+  /// The count of changes, if something is pending and no task or transfer is under way.
   std::uint64_t idle_at();
 
   static constexpr std::uint64_t never = -1;
@@ -37,7 +46,11 @@ class Deadlocks {
   Barriers& barriers_;
   std::optional<Channel> channel_;
   std::uint64_t last_idle_at_ = never;
+  int idle_looks_ = 0;
+  bool was_waiting_ = false;
   std::atomic<std::uint64_t> stuck_at_{never};
+  std::atomic<bool> is_presumed_stuck_{false};
+  std::atomic<bool> is_demanded_{false};
 };
 
 }  // namespace landfall::starpu_mpi

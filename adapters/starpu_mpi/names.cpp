@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 #include <numeric>
+#include <set>
 #include <string_view>
 
 #include "interpose.hpp"
@@ -17,6 +18,18 @@ struct Name {
 
   std::uint64_t value;
   std::uint64_t children = 0;
+  std::uint64_t barriers = 0;
+};
+
+/// The calls of `MPI_Barrier` that have not returned, and that nobody has claimed.
+struct OpenBarriers {
+  static OpenBarriers& of_the_process() {
+    static auto& open = *new OpenBarriers;
+    return open;
+  }
+
+  std::mutex mutex;
+  std::set<BarrierName> names;
 };
 
 /// How many of the calls below this thread is in. A profiler's `MPI_` call leads to our `PMPI_`
@@ -86,7 +99,35 @@ int make_and_name(const auto& make, const auto& name) {
   return result;
 }
 
+int as_an_open_barrier(MPI_Comm communicator, int (*barrier)(MPI_Comm)) {
+  if (depth > 0 || communicator == MPI_COMM_NULL) return barrier(communicator);
+  const BarrierName name = name_the_next_barrier(communicator);
+  OpenBarriers& open = OpenBarriers::of_the_process();
+  std::unique_lock lock(open.mutex);
+  open.names.insert(name);
+  lock.unlock();
+  const int result = make_and_name([&] { return barrier(communicator); }, [] {});
+  claim_mpi_barrier(name);
+  return result;
+}
+
 }  // namespace
+
+BarrierName name_the_next_barrier(MPI_Comm communicator) {
+  Name* const name = find(communicator);
+  if (name == nullptr) return BarrierName::none;
+  return BarrierName{Name{name->value, name->barriers++}.next_child()};
+}
+
+int enter_the_named_barrier(MPI_Comm communicator) {
+  return make_and_name([&] { return MPI_Barrier(communicator); }, [] {});
+}
+
+bool claim_mpi_barrier(BarrierName name) {
+  OpenBarriers& open = OpenBarriers::of_the_process();
+  const std::lock_guard lock(open.mutex);
+  return open.names.erase(name) > 0;
+}
 
 std::optional<std::uint64_t> name_of(MPI_Comm communicator) {
   const Name* const name = find(communicator);
@@ -120,6 +161,13 @@ std::uint64_t hash_of(const std::vector<int>& numbers) {
 }  // namespace landfall::starpu_mpi
 
 using namespace landfall::starpu_mpi;  // NOLINT(google-build-using-namespace)
+
+extern "C" [[gnu::visibility("default")]] int MPI_Barrier(MPI_Comm comm) {
+  return as_an_open_barrier(comm, LANDFALL_REPLACED(MPI_Barrier));
+}
+extern "C" [[gnu::visibility("default")]] int PMPI_Barrier(MPI_Comm comm) {
+  return as_an_open_barrier(comm, LANDFALL_REPLACED(PMPI_Barrier));
+}
 
 #define NAME_AFTER_ONE(function, parameters, arguments, naming)                                   \
   extern "C" [[gnu::visibility("default")]] int function parameters {                             \

@@ -18,6 +18,15 @@ std::optional<std::uint64_t> name_of(MPI_Comm communicator);
 /// Names `job` and MPI's own communicators, if they have no names yet.
 void name_the_first(MPI_Comm job);
 
+/// All members have the same name for a barrier, whether they enter it through MPI or StarPU.
+enum class BarrierName : std::uint64_t { none };  // NOLINT(performance-enum-size): it is a hash
+
+BarrierName name_the_next_barrier(MPI_Comm communicator);
+/// An `MPI_Barrier` that is part of the one that was named last.
+int enter_the_named_barrier(MPI_Comm communicator);
+/// True once, if the program is in the `MPI_Barrier` of that name.
+bool claim_mpi_barrier(BarrierName name);
+
 /// The rank in `whole` of each member, or `MPI_UNDEFINED`.
 std::vector<int> ranks_in(MPI_Group whole, MPI_Comm communicator);
 

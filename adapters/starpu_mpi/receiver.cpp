@@ -57,6 +57,11 @@ struct Receiver::Arrival {
   std::uint64_t charge = 0;
   bool has_bytes = false;
 
+  [[nodiscard]] Key parked_key() const {
+    const auto [peer, parking, tag] = key;
+    return {peer, parking + (is_synchronous ? synchronous : 0), tag};
+  }
+
   std::vector<MutableBuffer> make_buffer() {
     if (receive && moves_in_place(receive->handle) &&
         starpu_data_get_size(receive->handle) == size) {
@@ -90,7 +95,7 @@ bool Receiver::lacks_budget() {
   return !awaiting_budget_.empty();
 }
 
-void Receiver::raise_budget() {
+void Receiver::raise_budget(bool is_sure) {
   const std::size_t sharers = ranks_on_this_host();
   const std::uint64_t most = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 4 / sharers;
   const std::lock_guard lock(mutex_);
@@ -99,6 +104,7 @@ void Receiver::raise_budget() {
       charged_bytes_ + awaiting_budget_.begin()->second->size + overhead_bytes;
   const std::string cause = fmt::format(
       "rank {}'s early budget is full, and the ranks wait for each other", offers_->rank());
+  if (needed > most && !is_sure) return;
   if (needed > most)
     fail("{}. The program needs a LANDFALL_EARLY_BUDGET of over {} MiB", cause, needed >> 20);
   budget_bytes_ = std::min(2 * needed, most);
@@ -129,15 +135,15 @@ void Receiver::handle_offer(Offer offer) {
     return offer.accept_scatter(arrival->make_buffer(), on_bytes_of(arrival), {.at_once = true});
   }
   // Sends fail in their order, so the sender parks those of a tag in the order of these receives.
-  arrival->parked = offers_->channel(parking).receive_scatter(offer.source(), offer.tag(), {},
-                                                              on_bytes_of(arrival),
-                                                              {.label = why_parked(is_synchronous),
-                                                               .exact_size = true,
-                                                               .buffer_follows = true,
-                                                               .at_once = true});
+  arrival->parked = offers_->channel(offer.header())
+                        .receive_scatter(offer.source(), offer.tag(), {}, on_bytes_of(arrival),
+                                         {.label = why_parked(is_synchronous),
+                                          .exact_size = true,
+                                          .buffer_follows = true,
+                                          .at_once = true});
   offer.reject();
-  parked_.emplace(key, arrival);
-  await_budget(key);
+  parked_.emplace(arrival->parked_key(), arrival);
+  await_budget(arrival->parked_key());
 }
 
 void Receiver::handle_ready(Request request) {
@@ -194,7 +200,7 @@ bool Receiver::try_to_charge(Arrival& arrival) {
 
 /// It is always the oldest parked one of its key, which is how the sender knows which is meant.
 void Receiver::unpark(Arrival& arrival) {
-  const auto [peer, parking, tag] = arrival.key;
+  const auto [peer, parking, tag] = arrival.parked_key();
   offers_->channel(parking).supply_buffer(std::exchange(arrival.parked, OperationId::none),
                                           arrival.make_buffer());
   transfers_.add_pending(1);  // Until the sender knows, it passes for resting.
@@ -204,8 +210,8 @@ void Receiver::unpark(Arrival& arrival) {
   };
   offers_->channel(asking_channel(parking)).send(peer, tag, {}, on_asked, {.at_once = true});
   awaiting_budget_.erase({arrival.size, arrival.number});
-  take_oldest(parked_, arrival.key);
-  await_budget(arrival.key);
+  take_oldest(parked_, arrival.parked_key());
+  await_budget(arrival.parked_key());
 }
 
 void Receiver::await_budget(const Key& key) {

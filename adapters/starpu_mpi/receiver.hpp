@@ -25,8 +25,9 @@ class Receiver {
   /// Ends the process if a receive waits for that peer, now or later.
   void handle_left(Rank peer);
   bool lacks_budget();
-  /// At least doubles it, up to a quarter of the host's memory. Beyond that it ends the process.
-  void raise_budget();
+  /// At least doubles it, up to a quarter of the host's memory. Beyond that it ends the process,
+  /// if the ranks are sure to wait for ever.
+  void raise_budget(bool is_sure);
 
  private:
   struct Arrival;
@@ -54,7 +55,7 @@ class Receiver {
   // Each of these has the oldest of a key first.
   std::multimap<Key, Request> receives_;   ///< Those without a message.
   std::multimap<Key, ArrivalRef> early_;   ///< Those without a receive.
-  std::multimap<Key, ArrivalRef> parked_;  ///< Those that have no buffer either.
+  std::multimap<Key, ArrivalRef> parked_;  ///< Those that have no buffer either, by `parked_key`.
   std::multimap<Key, ArrivalRef>
       matched_;  ///< Those that wait for bytes, perhaps an earlier one's.
   /// The oldest parked one of each key, unless it is synchronous, by size and number.

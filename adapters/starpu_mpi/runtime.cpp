@@ -32,7 +32,9 @@ Node Runtime::join() try {
   receiver_.serve(node.channel(offers_channel));
   sender_.start(node.channel(offers_channel));
   deadlocks_.serve(node.channel(deadlocks_channel));
+  barriers_.serve(node.channel(invitations_channel));
   deadlock_watch_.emplace([this] {
+    barriers_.invite_to_pending_ones();
     deadlocks_.look();
     return std::chrono::milliseconds(500);
   });

@@ -23,6 +23,7 @@ class Runtime {
 
   /// After it, no rank needs this one.
   void settle_with_all();
+  void settle_alone() { barriers_.settle({static_cast<int>(options_.rank)}); }
 
   Communicators& communicators() { return communicators_; }
   Transfers& transfers() { return *transfers_; }

@@ -66,21 +66,19 @@ void Sender::post(std::unique_ptr<Send> send) {
   };
   offers_->channel(kept.channel)
       .send_gather(kept.request.peer, kept.request.tag, pieces, std::move(on_end),
-                   {.priority = kept.priority,
-                    .at_once = true,
-                    .header = kept.request.parking + (kept.is_synchronous ? synchronous : 0)});
+                   {.priority = kept.priority, .at_once = true, .header = kept.parks_on()});
 }
 
 void Sender::park(std::unique_ptr<Send> send) {
   const Send& kept = *send;
-  send->channel = send->request.parking;
+  send->channel = send->parks_on();
   transfers_.add_resting(kept.request.peer, 1, !kept.is_synchronous);
   auto on_asked = [this, send = std::move(send)](const Completion& done) mutable {
     check(done);
     transfers_.add_resting(send->request.peer, -1, !send->is_synchronous);
     handle_ready(std::move(send));
   };
-  offers_->channel(asking_channel(kept.request.parking))
+  offers_->channel(asking_channel(kept.channel))
       .receive(kept.request.peer, kept.request.tag, {}, std::move(on_asked),
                {.label = why_parked(kept.is_synchronous), .at_once = true});
 }

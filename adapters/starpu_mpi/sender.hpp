@@ -28,6 +28,10 @@ class Sender {
     bool is_synchronous;
     ChannelId channel = offers_channel;
     std::optional<Packed> packed{};
+
+    [[nodiscard]] ChannelId parks_on() const {
+      return request.parking + (is_synchronous ? synchronous : 0);
+    }
   };
 
   void handle_ready(std::unique_ptr<Send> send);

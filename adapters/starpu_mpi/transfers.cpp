@@ -30,11 +30,15 @@ Transfers::Counts Transfers::counts() {
   return counts_;
 }
 
-std::vector<Rank> Transfers::awaited_peers() {
+std::vector<Rank> Transfers::awaited_peers() { return peers_with_any(resting_by_peer_); }
+
+std::vector<Rank> Transfers::full_peers() { return peers_with_any(over_budget_by_peer_); }
+
+std::vector<Rank> Transfers::peers_with_any(const std::map<Rank, std::int64_t>& counts) {
   const std::lock_guard lock(mutex_);
   std::vector<Rank> peers;
-  for (const auto& [peer, resting] : resting_by_peer_) {
-    if (resting > 0) peers.push_back(peer);
+  for (const auto& [peer, count] : counts) {
+    if (count > 0) peers.push_back(peer);
   }
   return peers;
 }
@@ -48,7 +52,10 @@ void Transfers::add_pending(int number) {
 void Transfers::add_resting(Rank peer, int number, bool is_over_budget) {
   const std::lock_guard lock(mutex_);
   counts_.resting += number;
-  if (is_over_budget) counts_.over_budget += number;
+  if (is_over_budget) {
+    counts_.over_budget += number;
+    over_budget_by_peer_[peer] += number;
+  }
   resting_by_peer_[peer] += number;
   note_a_change();
 }

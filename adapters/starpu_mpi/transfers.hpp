@@ -66,6 +66,8 @@ class Transfers {
   Counts counts();
   /// Those of the transfers that rest.
   std::vector<Rank> awaited_peers();
+  /// Those that have no room for a send.
+  std::vector<Rank> full_peers();
 
   /// Returns once no transfer or task is left. Each may start the other.
   void wait_for_all() { wait(false); }
@@ -77,6 +79,7 @@ class Transfers {
   void run_aside(Function<void()> work) { aside_.submit(std::move(work)); }
 
  private:
+  std::vector<Rank> peers_with_any(const std::map<Rank, std::int64_t>& counts);
   void add_unready(int number);
   void note_a_change();
   Counts wait(bool may_rest);
@@ -85,6 +88,7 @@ class Transfers {
   std::condition_variable all_rest_;
   Counts counts_;
   std::map<Rank, std::int64_t> resting_by_peer_;
+  std::map<Rank, std::int64_t> over_budget_by_peer_;
   ThreadPool aside_{1};
 };
 

@@ -62,7 +62,8 @@ endfunction()
 foreach(case twin_for_each_solve twins_on_different_ranks inter_barrier freed_job outsider
              callback_order barrier_before_send barrier_ends_a_chain parked_behind_a_tile
              packed_sends slow_release no_peer own_mpi own_mpi_serialized start_in_turn no_shutdown
-             without_mpirun budget_holds_while_a_rank_works status_has_a_count)
+             without_mpirun budget_holds_while_a_rank_works status_has_a_count mixed_barriers
+             mixed_barriers_serialized)
   starpu_mpi_mixed(${case})
 endforeach()
 starpu_mpi_mixed(more_than_the_budget)

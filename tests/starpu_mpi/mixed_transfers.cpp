@@ -75,6 +75,18 @@ void barrier_ends_a_chain() {
   expect(completed == count, "the whole chain has run");
 }
 
+/// Between the mixed barriers, one rank is late for a barrier of each kind.
+void mixed_barriers() {
+  for (int round = 0; round < 2; ++round) {
+    (rank == round ? starpu_mpi_barrier : MPI_Barrier)(MPI_COMM_WORLD);
+    for (const auto barrier : {starpu_mpi_barrier, MPI_Barrier}) {
+      if (rank == round) usleep(600'000);
+      barrier(MPI_COMM_WORLD);
+    }
+    swap_ranks();
+  }
+}
+
 /// Tags 0 to 2 fill the budget. Once two of them are taken, tag 4 fits, and tag 3 still does not.
 void parked_behind_a_tile() {
   const Vector block(mebibyte, rank);
@@ -186,6 +198,8 @@ Cases transfer_cases() {
   return {{"callback_order", callback_order},
           {"barrier_before_send", barrier_before_send},
           {"barrier_ends_a_chain", barrier_ends_a_chain},
+          {"mixed_barriers", mixed_barriers},
+          {"mixed_barriers_serialized", mixed_barriers},
           {"parked_behind_a_tile", parked_behind_a_tile},
           {"more_than_the_budget", more_than_the_budget},
           {"budget_holds_while_a_rank_works", budget_holds_while_a_rank_works},
