@@ -12,6 +12,7 @@ using protocol::Operation;
 
 constexpr Duration round_period = 300ms;
 constexpr Duration look_period = 50ms;
+constexpr Duration patience_after_a_close = 15s;
 
 std::vector<Rank> members_of(const membership::ViewStart& view) {
   std::vector<Rank> members;
@@ -19,6 +20,12 @@ std::vector<Rank> members_of(const membership::ViewStart& view) {
     if (!place.is_vacancy()) members.push_back(place.rank);
   }
   return members;
+}
+
+Rank member_before(Rank rank, const membership::ViewStart& view) {
+  const std::vector<Rank> members = members_of(view);
+  const auto own = std::ranges::find(members, rank);
+  return own == members.begin() ? members.back() : *std::prev(own);
 }
 
 }  // namespace
@@ -68,6 +75,10 @@ void Program::take_stock() {
       was_retired_ = true;
       return close();
     }
+    // A close does not end the view, and a receive from any member outlasts it.
+    if (!is_asking_ && follower_.taken_view() == view_.number &&
+        world_.now() > std::max(progressed_at_, view_began_) + patience_after_a_close)
+      is_asking_ = engine.peers()[member_before(self_.rank, view_)].has_left;
     wire::ViewReport report = follower_.blank_report();
     if (commit_) report.commit = commit_->second;
     engine.views().take_stock(follower_.job().places(), may_regroup_, report);
