@@ -2,6 +2,7 @@
 
 #include "bootstrap/background.hpp"
 #include "bootstrap/directory/full_folder.hpp"
+#include "launch/output_relay.hpp"
 #include "launch/system.hpp"
 
 namespace landfall::launch {
@@ -19,9 +20,17 @@ bool has_lost_its_folder(const Options& launch) {
 
 void keep(const std::stop_token& stop, const Options& launch,
           std::unique_ptr<membership::Keeper> keeper) noexcept {
-  while (!stop.stop_requested()) {
+  for (bool was_full = false; !stop.stop_requested();) {
     try {
       has_lost_its_folder(launch) ? std::this_thread::sleep_for(wait_period) : keeper->take_turn();
+    } catch (const bootstrap::FullFolder& error) {
+      if (!std::exchange(was_full, true)) {
+        // On another thread, since nobody may be reading the errors.
+        bootstrap::in_background("warn", wait_period, [text = std::string(error.what())] {
+          print_whole(stderr, "landfall: " + text + "; the keeper waits for room\n");
+        });
+      }
+      std::this_thread::sleep_for(wait_period);
     } catch (const Exception&) {
       std::this_thread::sleep_for(wait_period);
     }

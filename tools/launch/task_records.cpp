@@ -6,6 +6,8 @@
 #include <fstream>
 #include <thread>
 
+#include "bootstrap/directory/full_folder.hpp"
+#include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/environment.hpp"
 #include "membership/log.hpp"
 
@@ -30,6 +32,19 @@ std::vector<Ending> recorded_failures(const fs::path& job_dir) {
     if (!file.eof()) throw std::runtime_error("cannot read " + entry.path().string());
   }
   return failures;
+}
+
+/// It waits for room as long as a replacement does by default.
+void add_line(const fs::path& job_dir, const std::string& name, const std::string& line) {
+  const bootstrap::PrivateFolder folder(job_dir);
+  for (const auto end = Clock::now() + Options{}.join_timeout;;
+       std::this_thread::sleep_for(250ms)) {
+    try {
+      return folder.write(name, folder.read(name).value_or("") + line);
+    } catch (const bootstrap::FullFolder&) {
+      if (Clock::now() >= end) throw;
+    }
+  }
 }
 
 /// A spare's rank is not the number of its task, and another spare may have the rank by now.
@@ -60,12 +75,9 @@ bool record_failure(const fs::path& job_dir, Rank task, int status, const std::s
   Ending ending{.rank = task, .exit = {status}, .notes = bootstrap::Notes::parse(notes)};
   ending.locate_in(log);
   locate_by_life(ending, log);
-  const fs::path path = job_dir / fmt::format("failed-{}", task);
-  std::ofstream file(path, std::ios::app);
-  file << fmt::format("{} {} {} {} {}\n", ending.rank, status, ending.notes.sum,
-                      ending.stage ? *ending.stage + 1 : 0, ending.generation);
-  file.close();
-  if (!file) throw std::runtime_error("cannot write " + path.string());
+  add_line(job_dir, fmt::format("failed-{}", task),
+           fmt::format("{} {} {} {} {}\n", ending.rank, status, ending.notes.sum,
+                       ending.stage ? *ending.stage + 1 : 0, ending.generation));
   return !is_beyond_remedy(ending, log);
 }
 

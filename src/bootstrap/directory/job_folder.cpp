@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "bootstrap/directory/directory.hpp"
+#include "bootstrap/directory/full_folder.hpp"
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/environment.hpp"
 #include "bootstrap/failure.hpp"
@@ -27,6 +28,7 @@ class JobFolder final : public Directory {
         stage_name_(options.stage.value_or("")),
         follows_stages_(role == Role::observer && stage_name_.empty()),
         is_root_(options.rank == 0),
+        time_for_room_(options.restarted ? options.join_timeout : 0s),
         folder_(options.job_dir),
         stage_(folder_of_stage(options.job_dir, stage_name_)),
         secret_file_(options.secret_file) {
@@ -49,9 +51,16 @@ class JobFolder final : public Directory {
   }
 
   void publish(Rank rank, const Endpoints& endpoints) override {
-    stage_.write(endpoints_file(rank), format_endpoints(endpoints));
-    if (!stage_name_.empty() || folder_.has(stage_file(rank)))
-      folder_.write(stage_file(rank), stage_name_);
+    for (const auto end = Clock::now() + time_for_room_;; std::this_thread::sleep_for(250ms)) {
+      try {
+        stage_.write(endpoints_file(rank), format_endpoints(endpoints));
+        if (!stage_name_.empty() || folder_.has(stage_file(rank)))
+          folder_.write(stage_file(rank), stage_name_);
+        return;
+      } catch (const FullFolder&) {
+        if (Clock::now() >= end || !is_founded()) throw;
+      }
+    }
   }
 
   Listing look_up(Rank rank) override {
@@ -128,6 +137,8 @@ class JobFolder final : public Directory {
   std::string stage_name_;
   bool follows_stages_;
   bool is_root_;
+  /// A replacement that failed at once on a full disk would only use up the job's restarts.
+  Clock::duration time_for_room_;
   PrivateFolder folder_;
   PrivateFolder stage_;
   std::string secret_file_;
