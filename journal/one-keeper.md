@@ -53,8 +53,10 @@ with any checkpoint in memory, to the loss of what may be one host.
 
 So one of three things must go: S going on by itself, T going on at the operator's word, or the
 promise that no older view comes back. Majorities do not help, since S may be one. Without the first,
-every lost host needs an operator. Without the second, `--dead` can never be accepted. We give up the
-third, only after `--dead`, and only if no folder has the log.
+every lost host needs an operator. Without the second, `--dead` can never be accepted. At first we gave up the
+third. Now we give up the second: T goes on only if the operator also states how far S got, which
+differs between the two runs. Sparing the keeper's host in every job was weighed too. It covers only the loss
+of one host, and makes a job on two hosts need the operator whenever the other is lost.
 
 The same comparison, with S still running, shows that two stalls are the price of one history: a dead
 rank together with a silent spared host (`EXCUSES_ADD_UP`), and a replacement whose entry no other rank

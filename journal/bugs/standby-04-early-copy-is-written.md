@@ -10,4 +10,4 @@
 `NO_GATE`.
 
 **Cost.** A job without views that has such a keeper needs it for restarts. A copy from before the
-start of a late keeper still shows nothing of it, which docs/keeper.md lists.
+start of a late keeper still shows nothing of it, which has [a fix of its own](standby-13-late-keepers-early-copy.md).

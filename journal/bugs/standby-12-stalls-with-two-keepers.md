@@ -13,9 +13,13 @@ A keeper that hears only ranks with another log starts afresh.
 **Test.** `two_keepers_at_random.sh`, `Keepers.AreObsoleteOnlyOnceAllTheirCallersHaveAnotherLog`.
 The second cause has no test of its own.
 
-**Runs.** 70 of 72 seeds went on, and none split or lost a commit. Seed 21 killed every rank. In seed
-68, with 40 s of faults, a rank died while the job moved between two keepers that were cut off in
-turn. By its faults that is the second row of the table in docs/keeper.md, which needs `--dead`. So are
-seeds 911 and 920 of a later model-made test, in which ranks died while their keeper was silent.
+**Runs.** 70 of 72 seeds went on, and none split or lost a commit. Seed 21 killed every rank. Three others
+were traced later, with the keepers' pledges printed:
 
-**Cost.** None.
+| Seed | What happened | Result |
+|---|---|---|
+| 68 | Rank 3 died while pledged to the second keeper, which saw that and could have become sure. The others stayed at the first address for good | A bug, which we had taken for the need of `--dead`. Ranks now move to the keeper that knows of the most ends. `standby_alone_saw_a_death.sh` shows it |
+| 920 | Rank 4 died while pledged to the second keeper, which was then killed | Nothing left knows that those two did not go on, so it needs the operator |
+| 911 | It went on in both runs | Not reproduced |
+
+**Cost.** A rank whose keeper has been unsure for 6 s makes one call to each address every 2 s.

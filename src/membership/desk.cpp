@@ -78,6 +78,7 @@ wire::Letter Desk::answer(const wire::Greeting& greeting, Clock::time_point now)
     const Seat* const seat = seat_for(greeting.sender.run);
     const Backing backing = seat != nullptr ? seat->mandate.backing(now) : Backing{.changes = 0};
     answer.greeting.session = backing.changes;
+    answer.greeting.target_life = seat != nullptr ? seat->mandate.dead_holders() : 0;
     answer.greeting.is_retry = following(now);
     answer.enclose(backing.unheard);
   }
@@ -148,9 +149,10 @@ void Desk::take(const wire::Letter& call, Clock::time_point now) {
   if (request == Request::offer && greeting.target_life == identity_) {
     for (const Entry& entry : decode(call.report, "a rank's call"))
       take_offer(greeting.session, entry, now);
-  } else if (request == Request::declare_dead) {
+  } else if (request == Request::declare_dead || request == Request::excuse) {
     log_.refresh();
-    for (const wire::Member& process : call.enclosed<wire::Member>()) declare_dead(process);
+    for (const wire::Member& process : call.enclosed<wire::Member>())
+      declare_dead(process, request == Request::excuse);
   } else if (request == Request::withdraw) {
     log_.refresh();
     for (const wire::Member& process : call.enclosed<wire::Member>())
@@ -183,6 +185,7 @@ bool Desk::store(const Entry& entry) {
 }
 
 void Desk::take_offer(std::uint64_t index, const Entry& entry, Clock::time_point now) {
+  if (entry.kind == Entry::Kind::abort) note_abort(entry);
   log_.refresh();
   if (index != log_.length()) return;
   if (entry.kind == Entry::Kind::found) {
@@ -199,7 +202,8 @@ void Desk::take_offer(std::uint64_t index, const Entry& entry, Clock::time_point
     Seat* const seat = seat_for(run);
     if (seat == nullptr) return settings_.is_launchers;
     if (entry.kind == Entry::Kind::replace && seat->arbiter.shuns(entry.members[0])) return false;
-    return watching(seat->mandate, [&] { return seat->mandate.admit(entry, now); });
+    return watching(seat->mandate, [&] { return seat->mandate.admit(entry, now); }) &&
+           (entry.kind == Entry::Kind::abort || !due_abort(*seat));
   };
   if (std::ranges::all_of(runs, is_admitted)) store(entry);
 }
@@ -221,10 +225,24 @@ void Desk::note_end(const wire::Member& process, bool is_to_be_retired) {
   if (is_to_be_retired) seat->arbiter.note_crash(process);
 }
 
-void Desk::declare_dead(const wire::Member& process) {
+void Desk::note_abort(const Entry& abort) {
+  if (abort.kind != Entry::Kind::abort || abort.members.size() != 1) return;
+  const auto caller = [](const Entry& each) { return each.members[0].life; };
+  if (std::ranges::count(aborts_, caller(abort), caller) == 0) aborts_.push_back(abort);
+}
+
+std::optional<Entry> Desk::due_abort(const Seat& seat) const {
+  const Job& job = seat.arbiter.job();
+  const auto due = std::ranges::find_if(aborts_, [&](const Entry& abort) {
+    return abort.members[0].run == job.run() && job.holds(abort.members[0]);
+  });
+  return due == aborts_.end() || log_.abort() ? std::nullopt : std::optional(*due);
+}
+
+void Desk::declare_dead(const wire::Member& process, bool is_excused) {
   Seat* const seat = seat_for(process.run);
   if (seat == nullptr) return;
-  seat->mandate.declare_dead(process);
+  seat->mandate.declare_dead(process, is_excused);
   seat->arbiter.note_crash(process);
 }
 
@@ -242,6 +260,7 @@ void Desk::decide(Clock::time_point now) {
     const auto next_entry = [&]() -> std::optional<Entry> {
       seat.mandate.review();
       if (!seat.mandate.is_sure()) return std::nullopt;
+      if (auto abort = due_abort(seat)) return abort;
       return seat.mandate.permit(seat.arbiter.decide(now, wait), now);
     };
     log_.append([&] { return watching(seat.mandate, next_entry); });

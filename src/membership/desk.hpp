@@ -31,6 +31,8 @@ class Desk {
   void take(const wire::Letter& call, Clock::time_point now);
   /// Its lifeline shows that the process has crashed or closed.
   void note_end(const wire::Member& process, bool is_to_be_retired);
+  /// A rank has aborted the job. That is entered once the keeper is sure that it was still a rank.
+  void note_abort(const Entry& abort);
   /// Catches up with the log, and makes the entries that are due.
   void decide(Clock::time_point now);
 
@@ -74,7 +76,8 @@ class Desk {
   void take_offer(std::uint64_t index, const Entry& entry, Clock::time_point now);
   void restore(const wire::Letter& call);
   bool store(const Entry& entry);
-  void declare_dead(const wire::Member& process);
+  void declare_dead(const wire::Member& process, bool is_excused);
+  [[nodiscard]] std::optional<Entry> due_abort(const Seat& seat) const;
   [[nodiscard]] std::uint8_t following(Clock::time_point now) const;
   /// Runs `step`, and counts any change that it makes to what the ranks are told.
   template <typename Step>
@@ -91,6 +94,7 @@ class Desk {
   bool is_obsolete_ = false;
   std::map<wire::Run, Seat> seats_;
   std::map<wire::Run, Delivery> deliveries_;
+  std::vector<Entry> aborts_;  ///< One from each caller, in the order of their coming.
 };
 
 }  // namespace landfall::membership

@@ -20,6 +20,7 @@ wire::Letter Follower::call_with(wire::ViewReport report) const {
   report.keeper = keeper_;
   report.term = word_.term;
   report.legacy = legacy_;
+  report.knows_a_sure_keeper = knows_a_sure_keeper_;
   if (has_a_new_view()) {
     // The program has asked for that view, and not for the one after it.
     report.is_ready = false;
@@ -58,6 +59,7 @@ bool Follower::pledge(std::uint64_t keeper, const wire::KeepersWord& word) {
     if (legacy_.term == 0) legacy_.term = word_.term;
   }
   next_legacy_.spared_host = word.spared_host;
+  knows_a_sure_keeper_ |= word.standing >= wire::KeepersWord::Standing::cut_off;
   word_ = word;
   return true;
 }

@@ -62,6 +62,7 @@ class Follower {
   wire::Legacy legacy_;       ///< For that keeper, from the one before it.
   wire::Legacy next_legacy_;  ///< From that keeper, for the next.
   bool owes_a_report_ = false;
+  bool knows_a_sure_keeper_ = false;
   std::uint64_t taken_view_ = 0;
   std::uint64_t ended_view_ = 0;
 };

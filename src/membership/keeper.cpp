@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "bootstrap/directory/full_folder.hpp"
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/join/joiner.hpp"
@@ -40,6 +41,7 @@ Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSet
             {settings.replacement_time, settings.is_launchers, settings.min_ranks,
              std::bind_front(&bootstrap::Interfaces::owns, bootstrap::Interfaces())}) {
   if (retires_the_crashed_ || !is_launchers_) lifelines_.emplace();
+  if (folder_ && !is_launchers_) requested_aborts_ = requested_aborts_in(launch_.job_dir);
   std::uint16_t port = settings.port;
   const bootstrap::Interfaces interfaces;
   const bool is_named = !launch_.interface.empty();
@@ -170,8 +172,27 @@ void Keeper::mend_folder() {
                      });
 }
 
+void Keeper::look_for_aborts() {
+  for (const Entry& abort : requested_aborts_->read(aborts_read_)) {
+    desk_.note_abort(abort);
+    ++aborts_read_;
+  }
+}
+
 void Keeper::take_turn() {
-  desk_.decide(Clock::now());
+  if (requested_aborts_ && Clock::now() >= next_mending_) look_for_aborts();
+  try {
+    desk_.decide(Clock::now());
+  } catch (const bootstrap::FullFolder&) {
+    // Ranks that got no answer would give up within seconds, and the job with them.
+    if (Clock::now() - had_room_at_ < launch_.join_timeout) serve();
+    throw;
+  }
+  had_room_at_ = Clock::now();
+  serve();
+}
+
+void Keeper::serve() {
   if (!service_ && !has_a_secret()) return std::this_thread::sleep_for(look_period);
   if (!service_) begin_service();
   send_notice();

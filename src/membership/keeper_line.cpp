@@ -127,9 +127,33 @@ void KeeperLine::note_standing(wire::KeepersWord::Standing standing) {
   next_look_.reset();
   if (standing == cut_off) return pass_over();
   // Ranks may differ in where they last found a sure keeper, and must all meet at one in the end.
-  if (answered_at_ == sure_at_ && ++vain_looks_ >= most_vain_looks) sure_at_ = {};
+  if (answered_at_ == sure_at_ || sure_at_.port == 0) ++vain_looks_;
+  if (vain_looks_ >= most_vain_looks) sure_at_ = {};
   tried_first_ = sure_at_;
   must_look_ = true;
+  if (vain_looks_ >= most_vain_looks && job_dir_.empty()) tried_first_ = find_witness_of_deaths();
+}
+
+/// Only the keeper to which a rank last reported sees it die, so no other can become sure.
+wire::Endpoint KeeperLine::find_witness_of_deaths() try {
+  const bootstrap::Endpoints endpoints = resolve();
+  std::vector<std::uint64_t> deaths(endpoints.size());
+  wire::Letter inquiry = make_request(Request::inquire, 0);
+  inquiry.greeting.sender.run = run_;
+  for (auto next = deaths.begin(); const wire::Endpoint& endpoint : endpoints) {
+    rpc_.call({endpoint}, inquiry, hotline_timeout + call_times_[0],
+              [&count = *next++](const bootstrap::Outcome& outcome) {
+                if (outcome.is(wire::Verdict::accepted))
+                  count = outcome.message.greeting.target_life;
+              });
+  }
+  while (rpc_.has_calls() && !is_unwanted_()) rpc_.wait(Clock::now() + 50ms);
+  rpc_.abandon_calls();
+  const auto most = std::ranges::max_element(deaths);
+  return *most > 0 ? endpoints[most - deaths.begin()] : wire::Endpoint{};
+} catch (const Exception&) {
+  rpc_.abandon_calls();
+  return {};  // The next report says what is wrong.
 }
 
 bootstrap::Outcome KeeperLine::dial(const bootstrap::Endpoints& endpoints, wire::Letter letter,

@@ -1,6 +1,7 @@
 #include "membership/mandate.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "membership/arbiter.hpp"
 
@@ -23,6 +24,7 @@ bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire:
   // A replacement may have met a keeper that the founders have never needed.
   const bool knows_another = report.keeper != identity_ && report.term > 0;
   has_had_a_keeper_ |= knows_another && (report.uses_views || sender.generation == 0);
+  follows_a_sure_keeper_ |= report.knows_a_sure_keeper;
   if (report.keeper != identity_ && report.term >= term_) {
     // That keeper may have taken over, so this one must win the ranks anew.
     term_ = report.term + 1;
@@ -40,12 +42,14 @@ bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire:
   return true;
 }
 
-void Mandate::declare_dead(const wire::Member& process) {
-  declared_dead_.insert(process.life);
+void Mandate::declare_dead(const wire::Member& process, bool is_excused) {
+  std::set<std::uint64_t>& lives = is_excused ? excused_ : declared_dead_;
+  lives.insert(process.life);
   // The operator names a rank, and so speaks of its earlier processes too.
-  for (const Roster* const earlier : {&anchors_, &spared_}) {
+  for (const Roster* const earlier :
+       {&std::as_const(anchors_), &std::as_const(spared_), &job_.founders()}) {
     for (const wire::Member& each : *earlier) {
-      if (each.rank == process.rank && process.supersedes(each)) declared_dead_.insert(each.life);
+      if (each.rank == process.rank && process.supersedes(each)) lives.insert(each.life);
     }
   }
 }
@@ -58,7 +62,21 @@ void Mandate::note_call(const wire::Member& process, bool has_answered) {
 bool Mandate::is_dead(const wire::Member& process) const {
   const std::uint64_t life = process.life;
   const bool has_finished = job_.roster()[process.rank].life == life && !job_.holds(process);
-  return has_finished || ended_.contains(life) || declared_dead_.contains(life);
+  return has_finished || ended_.contains(life) || excused_.contains(life);
+}
+
+/// A refusal may be a firewall's, but not if that very host has called with a successor.
+bool Mandate::has_a_successor_on_its_host(const wire::Member& process) const {
+  const wire::Member& present = job_.roster()[process.rank];
+  const bool is_entered =
+      present.life != process.life && present.endpoint.address == process.endpoint.address;
+  return refused_.contains(process.life) &&
+         (is_entered || succeeded_on_its_host_.contains(process.life));
+}
+
+bool Mandate::is_gone(const wire::Member& process) const {
+  return is_dead(process) || declared_dead_.contains(process.life) ||
+         has_a_successor_on_its_host(process);
 }
 
 bool Mandate::is_heard(const wire::Member& process, Clock::time_point now) const {
@@ -126,11 +144,8 @@ void Mandate::renew_anchors() {
 /// One witness would show that the log was whole when the last keeper ended. It takes most of them
 /// to show that no other keeper has inherited it since, or half if the rest are gone.
 bool Mandate::has_witnesses(const Roster& pledged, const Roster& missing) const {
-  // A refusal may be a firewall's, but not if that very host has called with a successor.
-  const bool are_the_rest_gone = std::ranges::all_of(missing, [this](const wire::Member& each) {
-    return is_dead(each) ||
-           (refused_.contains(each.life) && succeeded_on_its_host_.contains(each.life));
-  });
+  const bool are_the_rest_gone =
+      std::ranges::all_of(missing, std::bind_front(&Mandate::is_gone, this));
   std::map<std::uint64_t, std::uint64_t> witnesses;
   std::vector<wire::Legacy> of_anchors;
   for (const wire::Member& holder : pledged) {
@@ -158,6 +173,22 @@ bool Mandate::were_left_behind(const Roster& pledged, const Roster& missing) con
          std::ranges::all_of(missing, is_there) && !std::ranges::all_of(pledged, is_there);
 }
 
+/// While a job has no keeper, each side of a cut can end the other's processes, in a copy of the
+/// folder of its own. Only the side that has most of the founders may then get a sure keeper.
+Roster Mandate::rival_founders() const {
+  if (follows_a_sure_keeper_ || was_sure() || job_.view().number > 0) return {};
+  Roster rivals = job_.founders();
+  std::erase_if(rivals, std::mem_fn(&wire::Member::is_vacancy));
+  if (rivals.empty()) return {};
+  const std::size_t founders = rivals.size();
+  const Rank lowest = rivals.front().rank;
+  std::erase_if(rivals, [this](const auto& each) {
+    return job_.holds(each) || is_dead(each) || has_a_successor_on_its_host(each);
+  });
+  const bool wins_a_tie = !rivals.empty() && rivals.front().rank == lowest;
+  return 2 * rivals.size() + (wins_a_tie ? 1 : 0) > founders ? rivals : Roster{};
+}
+
 void Mandate::count_pledges() {
   Roster pledged;
   Roster missing;
@@ -170,7 +201,11 @@ void Mandate::count_pledges() {
     }
   }
   awaits_a_member_ = std::ranges::any_of(missing, std::bind_front(&Job::is_in_view, &job_));
-  const auto is_excused = [this](const auto& each) { return declared_dead_.contains(each.life); };
+  if (!rival_founders().empty()) {
+    awaits_a_member_ = missing.empty();
+    return;
+  }
+  const auto is_excused = [this](const auto& each) { return excused_.contains(each.life); };
   is_sure_ = std::ranges::all_of(missing, is_excused) || has_witnesses(pledged, missing) ||
              were_left_behind(pledged, missing);
   if (!is_sure_) return;
@@ -236,7 +271,7 @@ bool Mandate::is_unkept(Clock::time_point now) {
     return answered_.contains(holder.life) || pledges_.contains(holder.life);
   };
   const auto is_in_reach = [&](const wire::Member& holder) {
-    return has_spoken(holder) || is_dead(holder) || refused_.contains(holder.life);
+    return has_spoken(holder) || is_gone(holder) || refused_.contains(holder.life);
   };
   if (has_had_a_keeper_ || was_sure() || job_.view().number > 0) return false;
   const Roster holders = job_.holders();
@@ -279,11 +314,13 @@ Roster Mandate::unheard(Clock::time_point now) const {
   std::erase_if(unheard, [&](const wire::Member& process) {
     return is_dead(process) || is_heard(process, now);
   });
+  std::ranges::copy(rival_founders(), std::back_inserter(unheard));
   return unheard;
 }
 
 std::vector<wire::Member> Mandate::doubts(Clock::time_point now) const {
-  return now < doubts_until_ ? unheard(now) : Roster{};
+  if (now < doubts_until_) return unheard(now);
+  return awaits_a_member_ ? rival_founders() : Roster{};
 }
 
 Backing Mandate::backing(Clock::time_point now) const {
@@ -294,6 +331,10 @@ Backing Mandate::backing(Clock::time_point now) const {
 std::size_t Mandate::heard_ranks(Clock::time_point now) const {
   return std::ranges::count_if(job_.roster(),
                                [&](const wire::Member& each) { return is_heard(each, now); });
+}
+
+std::size_t Mandate::dead_holders() const {
+  return std::ranges::count_if(job_.holders(), std::bind_front(&Mandate::is_dead, this));
 }
 
 std::uint64_t Mandate::settled() const {

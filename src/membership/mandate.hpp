@@ -24,7 +24,8 @@ using OwnHost = std::function<bool(const wire::HostAddress&)>;
 /// one of them is an *anchor*, without whose pledge no later keeper could become sure.
 ///
 /// An anchor that is gone from its address may have made another keeper sure first. So only an end
-/// that this keeper has witnessed, or the operator's word, does instead of a pledge.
+/// that this keeper has witnessed does instead of a pledge, or the operator's word that it is dead
+/// and got no further than this log.
 class Mandate {
  public:
   enum class Origin : std::uint8_t {
@@ -45,8 +46,9 @@ class Mandate {
   void note_lost_entries() { has_had_a_keeper_ = true; }
   /// The process has crashed or closed, and this keeper was the last to which it reported.
   void note_end(const wire::Member& process) { ended_.insert(process.life); }
-  /// On the operator's word.
-  void declare_dead(const wire::Member& process);
+  /// On the operator's word. The process `is_excused` if it also relied on nothing that the log
+  /// lacks.
+  void declare_dead(const wire::Member& process, bool is_excused);
   /// The process has answered the keeper's call, or its host has refused that.
   void note_call(const wire::Member& process, bool has_answered);
   /// Takes in what has been noted, and the job as it is now.
@@ -66,6 +68,8 @@ class Mandate {
   /// Whether it is sure, and an anchor still reports to it.
   [[nodiscard]] bool is_followed(Clock::time_point now) const;
   [[nodiscard]] std::size_t heard_ranks(Clock::time_point now) const;
+  /// The holders whose pledges it does not need.
+  [[nodiscard]] std::size_t dead_holders() const;
   [[nodiscard]] Backing backing(Clock::time_point now) const;
   /// Whether ranks that have not asked may be told whom the log has ended.
   [[nodiscard]] bool may_announce() const;
@@ -80,6 +84,9 @@ class Mandate {
 
   [[nodiscard]] std::uint64_t settled() const;
   [[nodiscard]] bool is_dead(const wire::Member& process) const;
+  [[nodiscard]] bool has_a_successor_on_its_host(const wire::Member& process) const;
+  /// It can pledge itself to no other keeper, but may have done so earlier.
+  [[nodiscard]] bool is_gone(const wire::Member& process) const;
   [[nodiscard]] bool is_heard(const wire::Member& process, Clock::time_point now) const;
   /// And is pledged to this keeper.
   [[nodiscard]] bool knows_the_holders(const wire::Member& process) const;
@@ -90,6 +97,8 @@ class Mandate {
   [[nodiscard]] Roster unheard(Clock::time_point now) const;
   [[nodiscard]] bool has_witnesses(const Roster& pledged, const Roster& missing) const;
   [[nodiscard]] bool were_left_behind(const Roster& pledged, const Roster& missing) const;
+  /// Those that may have had a first keeper of their own. Empty if they are too few for that.
+  [[nodiscard]] Roster rival_founders() const;
   bool is_unkept(Clock::time_point now);
   void count_pledges();
   void choose_anchors();
@@ -115,10 +124,11 @@ class Mandate {
   Clock::time_point doubts_until_{};
   std::optional<Clock::time_point> all_reached_at_;
   bool has_had_a_keeper_ = origin_ != Origin::storage;
+  bool follows_a_sure_keeper_ = false;
   bool was_unkept_ = false;  ///< At the last entry that was offered.
   // By life.
   std::map<std::uint64_t, Pledge> pledges_;
-  std::set<std::uint64_t> told_, ended_, declared_dead_, answered_, refused_,
+  std::set<std::uint64_t> told_, ended_, declared_dead_, excused_, answered_, refused_,
       succeeded_on_its_host_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "bootstrap/directory/full_folder.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/join/detours.hpp"
 #include "bootstrap/text.hpp"
@@ -10,6 +11,7 @@
 #include "membership/call_backs.hpp"
 #include "membership/roll_call.hpp"
 #include "membership/spare.hpp"
+#include "membership/witness.hpp"
 
 namespace landfall::membership {
 namespace {
@@ -88,6 +90,7 @@ void enter(Joiner& joiner, Log& log, const Job& job, bool was_vacant) {
   wire::Member& self = joiner.self;
   insist(joiner, [&] {
     log.append([&]() -> std::optional<Entry> {
+      refuse_if_aborted(log);
       if (job.has_named(self.life) || job.is_done()) return std::nullopt;
       if (joiner.options.spare && !job.is_open(self.rank)) throw VacancyFilled();
       if (was_vacant && job.is_held(self.rank)) report_superseded(self.rank);
@@ -145,6 +148,14 @@ class Takeover {
       throw VacancyFilled();
     }
     if (!is_too_late()) await_call_backs();
+    check_folder();
+  }
+
+  /// The same for a rank that is still held, whose process this must leave alone.
+  void find_a_witness() {
+    is_only_asking_ = true;
+    call_the_roll();
+    check_folder();
   }
 
   void run() {
@@ -165,6 +176,19 @@ class Takeover {
     return job_.is_done() || !job_.roster()[joiner_.self.rank].is_vacancy();
   }
 
+  /// Likewise.
+  [[nodiscard]] bool has_heard_enough() const {
+    if (is_only_asking_) return roll_.witness() || job_.is_done();
+    return roll_.has_found_job() || roll_.is_outdated() || is_too_late();
+  }
+
+  void check_folder() {
+    joiner_.rpc.abandon_calls();
+    insist(joiner_, [this] {
+      if (const auto& answer = roll_.witness()) check_against_witness(log_, job_, *answer);
+    });
+  }
+
   void await_call_backs() {
     joiner_.rpc.abandon_calls();
     std::vector<wire::Member> reached = roll_.running();
@@ -178,7 +202,7 @@ class Takeover {
     Clock::time_point next_look = Clock::now() + log_period;
     Clock::time_point hopeful_at = Clock::now();
     while (!roll_.missing().empty()) {
-      if (!is_entered_ && (roll_.has_found_job() || roll_.is_outdated() || is_too_late())) return;
+      if (!is_entered_ && has_heard_enough()) return;
       // Giving up is always safe, so refusals may count for that, once they outlast a hiccup.
       const Clock::time_point awake = Clock::now() - joiner_.rpc.time_paused();
       if (!roll_.seems_to_have_ended()) hopeful_at = awake;
@@ -217,7 +241,10 @@ class Takeover {
       }
       roll_.take(member, outcome, Clock::now());
     };
-    call_by_any_route(member, roll_.fence_for(member.rank), take);
+    wire::Letter fence = roll_.fence_for(member.rank);
+    if (is_only_asking_)
+      fence.greeting.is_retry = static_cast<std::uint8_t>(wire::FenceRequest::question);
+    call_by_any_route(member, std::move(fence), take);
   }
 
   void call_by_any_route(const wire::Member& member, wire::Letter letter,
@@ -247,6 +274,7 @@ class Takeover {
   Log& log_;
   const Job& job_;
   const bool is_entered_ = job_.has_named(joiner_.self.life);
+  bool is_only_asking_ = false;
   RollCall roll_;
   CallBacks call_backs_;
   std::set<Rank> cut_off_;  ///< Those that have answered by another route.
@@ -264,6 +292,8 @@ void insist(Joiner& joiner, const std::function<void()>& step) {
       return step();
     } catch (const KeeperUnreachable&) {
       if (Clock::now() >= joiner.deadline()) throw;
+    } catch (const bootstrap::FullFolder&) {
+      if (!joiner.options.restarted || Clock::now() >= joiner.deadline()) throw;
     }
   }
 }
@@ -278,6 +308,9 @@ Roster replace(Joiner& joiner, Log& log, const Job& job) try {
   if (is_vacant) {
     succeed_to_rank(joiner.self, job);
     Takeover(joiner, log, job).make_contact();
+  } else if (!log.storage().names_a_keeper()) {
+    succeed_to_rank(joiner.self, job);
+    Takeover(joiner, log, job).find_a_witness();
   }
   enter(joiner, log, job, is_vacant);
   await_backing(joiner, log, job);

@@ -19,6 +19,7 @@ enum class Request : std::uint8_t {
   declare_dead,  ///< The operator states that the processes in the report are dead.
   inquire,       ///< The answer gives the `Backing` of the sender's job.
   withdraw,      ///< The processes in the report have given up their `join`, and never pledged.
+  excuse,        ///< The operator states that they are dead, and got no further than the log.
 };
 
 /// The answer to a read, a wait or an inquiry gives the keeper's *following* in `is_retry`: this if

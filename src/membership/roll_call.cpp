@@ -128,6 +128,8 @@ void RollCall::take(const wire::Member& called, const bootstrap::Outcome& outcom
 void RollCall::take_answer(Rank rank, const wire::Letter& answer) {
   const wire::Greeting& greeting = answer.greeting;
   const std::vector<Standing> standings = answer.enclosed<Standing>();
+  if (greeting.verdict == Verdict::accepted || greeting.verdict == Verdict::joining)
+    witness_ = answer;
   for (const Standing& standing : standings) {
     const wire::Member& known = standing.member;
     if (standing.has_left != 0) note_closed(known);

@@ -49,6 +49,8 @@ class RollCall {
   /// Whether a rank knows of another process, or of a vacancy, in this one's generation or a later.
   /// Unless the log says so too, it is an old copy.
   [[nodiscard]] bool is_outdated() const { return is_outdated_; }
+  /// The last answer that came from a running or joining process.
+  [[nodiscard]] const std::optional<wire::Letter>& witness() const { return witness_; }
   /// The processes whose last answer was that of a running rank.
   [[nodiscard]] std::vector<wire::Member> running() const;
   /// The most revoked channels that any rank knew of.
@@ -83,6 +85,7 @@ class RollCall {
   Rank informant_;
   Rank last_relay_ = 0;
   bool is_outdated_ = false;
+  std::optional<wire::Letter> witness_;
   std::uint64_t revoked_channels_ = 0;
 };
 

@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "bootstrap/directory/full_folder.hpp"
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/text.hpp"
@@ -35,13 +36,17 @@ std::vector<Entry> read_some(std::uint64_t from, At at) {
 
 class FolderStorage final : public Storage {
  public:
-  explicit FolderStorage(const std::string& path) : folder_(path) { folder_.claim(); }
+  explicit FolderStorage(const std::string& path,
+                         std::string (*file_of)(std::uint64_t) = file_of_entry)
+      : folder_(path), file_of_(file_of) {
+    folder_.claim();
+  }
 
   std::vector<Entry> read(std::uint64_t from) override {
     return read_some(from, [this](std::uint64_t index) -> std::optional<Entry> {
-      const auto bytes = folder_.read(file_of_entry(index));
+      const auto bytes = folder_.read(file_of_(index));
       if (!bytes) return std::nullopt;
-      const std::string path = folder_.path() + '/' + file_of_entry(index);
+      const std::string path = folder_.path() + '/' + file_of_(index);
       std::vector<Entry> entries = decode(*bytes, path);
       if (entries.size() != 1) bootstrap::give_up("the job's log is damaged, in {}", path);
       return std::move(entries.front());
@@ -49,11 +54,12 @@ class FolderStorage final : public Storage {
   }
 
   void offer(std::uint64_t index, const Entry& entry) override {
-    folder_.write_once(file_of_entry(index), encode(entry));
+    folder_.write_once(file_of_(index), encode(entry));
   }
 
  private:
   bootstrap::PrivateFolder folder_;
+  std::string (*file_of_)(std::uint64_t);
 };
 
 class MemoryStorage final : public Storage {
@@ -144,6 +150,7 @@ class GuardedFolder final : public Storage {
     const std::optional<std::string> keeper = folder_.read(keeper_file);
     if (keeper && keeper->ends_with(or_no_keeper)) return files_.offer(index, entry);
     if (!keeper && !needs_keeper(entry)) return files_.offer(index, entry);
+    if (entry.kind == Entry::Kind::abort && !keeper_) request_abort(entry);
     try {
       if (!keeper_) keeper_ = reach_keeper_();
       keeper_->offer(index, entry);
@@ -156,6 +163,8 @@ class GuardedFolder final : public Storage {
       files_.offer(index, entry);
     }
   }
+
+  [[nodiscard]] bool names_a_keeper() const override { return folder_.has(keeper_file); }
 
   void tell_of_ends(Request request, const std::vector<wire::Member>& processes) override {
     reach_keeper_()->tell_of_ends(request, processes);
@@ -189,6 +198,19 @@ class GuardedFolder final : public Storage {
                                         folder_.path(), file_of_entry(from), problem));
   }
 
+  /// The caller exits in a moment, whether or not a keeper has answered by then.
+  void request_abort(const Entry& abort) const try {
+    const auto requests = requested_aborts_in(folder_.path());
+    for (std::uint64_t index = 0;;) {
+      requests->offer(index, abort);
+      const std::vector<Entry> present = requests->read(index);
+      if (present.empty() || encode(present.front()) == encode(abort)) return;
+      index += present.size();
+    }
+  } catch (const bootstrap::FullFolder&) {
+    return;  // A keeper that runs remembers it until there is room.
+  }
+
   /// Ranks that use views have copies of the log, with which the entry could clash.
   [[nodiscard]] bool needs_keeper(const Entry& entry) const {
     return uses_views_ || std::ranges::any_of(entry.members, [this](const wire::Member& member) {
@@ -210,15 +232,22 @@ class GuardedFolder final : public Storage {
 std::string file_of_entry(std::uint64_t index) { return fmt::format("{}{}", entry_prefix, index); }
 
 std::string name_the_unheard(Storage& storage, const wire::Run& run) try {
-  std::vector<Rank> ranks;
-  for (const wire::Member& process : storage.backing(run).unheard) ranks.push_back(process.rank);
-  return ranks.empty() ? "" : ". The keeper does not hear " + bootstrap::name_ranks(ranks);
+  std::set<Rank> ranks;
+  for (const wire::Member& process : storage.backing(run).unheard) ranks.insert(process.rank);
+  if (ranks.empty()) return {};
+  return ". The keeper does not hear " +
+         bootstrap::name_ranks(std::vector(ranks.begin(), ranks.end()));
 } catch (const Exception&) {
   return {};
 }
 
 std::shared_ptr<Storage> storage_in_folder(const std::string& path) {
   return std::make_shared<FolderStorage>(path);
+}
+
+std::shared_ptr<Storage> requested_aborts_in(const std::string& path) {
+  return std::make_shared<FolderStorage>(
+      path, [](std::uint64_t index) { return fmt::format("abort-{}", index); });
 }
 
 std::shared_ptr<Storage> storage_for_keeper(const Options& options) {

@@ -32,7 +32,9 @@ class Storage {
   virtual std::vector<Entry> read(std::uint64_t from) = 0;
   /// Stores `entry`, unless the index is taken. Only `read` shows whether it was.
   virtual void offer(std::uint64_t index, const Entry& entry) = 0;
-  /// Makes that request of the keeper, if there is one: `declare_dead` or `withdraw`.
+  /// If not, a writer must ask the ranks whether this is an old copy.
+  [[nodiscard]] virtual bool names_a_keeper() const { return true; }
+  /// Makes that request of the keeper, if there is one: `declare_dead`, `excuse` or `withdraw`.
   virtual void tell_of_ends(Request, const std::vector<wire::Member>&) {}
   /// It is complete unless the entries went to a keeper that may have been replaced.
   virtual Backing backing(const wire::Run&) { return {}; }
@@ -79,6 +81,8 @@ class KeeperRestarted : public Exception {
 std::string file_of_entry(std::uint64_t index);
 /// A file for each entry, in a job folder. Threads may share it.
 std::shared_ptr<Storage> storage_in_folder(const std::string& path);
+/// In a job folder, the aborts that ranks have asked for. A keeper that was down finds them there.
+std::shared_ptr<Storage> requested_aborts_in(const std::string& path);
 /// The job folder if there is one, and otherwise this process's memory. Threads may share it.
 std::shared_ptr<Storage> storage_for_keeper(const Options& options);
 

@@ -89,13 +89,14 @@ enum class Verdict : std::uint8_t {
   unattended,  ///< Like `not_yet`, but its application has no handler to hear of the dialler.
 };
 
-/// What else a fence asks for, in `is_retry`. In a joining replacement's answer, that field says
-/// whether a running rank has acknowledged it.
+/// What else a fence asks for, in `is_retry`. In the answer, that field says whether the process
+/// has met a keeper.
 enum class FenceRequest : std::uint8_t {
   nothing,
   call_back,
   introduction,  ///< Every rank has acknowledged the sender, which now holds its rank.
   abort,         ///< The job is over. The acceptor exits, with the status in `session`.
+  question,      ///< The sender wants only the answer, and ends no process of its own rank.
 };
 
 /// For `bulk`, `is_retry` says in these units how long the last connection was silent.

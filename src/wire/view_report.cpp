@@ -16,7 +16,8 @@ struct Header {
   std::uint32_t peer_timeout_ms = 0;
   std::uint16_t is_over = 0;
   std::uint16_t is_ready = 0;
-  std::uint32_t has_commit = 0;
+  std::uint16_t has_commit = 0;
+  std::uint16_t knows_a_sure_keeper = 0;
   Legacy legacy{};
   std::uint64_t keeper = 0;
   std::uint64_t term = 0;
@@ -45,6 +46,7 @@ std::string encode(const ViewReport& report) {
                       report.is_over,
                       report.is_ready,
                       report.commit.has_value(),
+                      report.knows_a_sure_keeper,
                       report.legacy,
                       report.keeper,
                       report.term,
@@ -80,7 +82,8 @@ std::optional<ViewReport> decode_view_report(std::string_view bytes) {
                     header.term,
                     header.is_settling != 0,
                     header.call_ms,
-                    header.uses_views != 0};
+                    header.uses_views != 0,
+                    header.knows_a_sure_keeper != 0};
 }
 
 }  // namespace landfall::wire

@@ -68,6 +68,7 @@ struct ViewReport {
   bool is_settling = false;   ///< It waits only for the others to hear of the newest view.
   std::uint32_t call_ms = 0;  ///< How long its calls to the keeper have lately taken.
   bool uses_views = true;     ///< Until its program does, the report is only a pledge.
+  bool knows_a_sure_keeper = false;  ///< The rank has been pledged to one, now or earlier.
 
   bool operator==(const ViewReport&) const = default;
 };

@@ -96,8 +96,8 @@ class Keepers : public testing::Test {
     return desk.answer(inquiry, now).greeting.session;
   }
 
-  void declare_dead(Desk& desk, const Roster& dead) {
-    wire::Letter letter = make_request(Request::declare_dead, 0);
+  void declare_dead(Desk& desk, const Roster& dead, Request word = Request::excuse) {
+    wire::Letter letter = make_request(word, 0);
     letter.enclose(dead);
     desk.take(letter, now);
   }
@@ -194,6 +194,56 @@ TEST_F(Keepers, GoOnWithTheirOwnHostAloneOnTheOperatorsWord) {
   ASSERT_EQ(next_view(first, {0}), 1U);
   declare_dead(first, {wire::vacancy_after(process(1)), process(2)});
   EXPECT_EQ(next_view(first, {0}), 2U);
+}
+
+TEST_F(Keepers, BringNoOlderViewBackOnTheWordThatRanksAreDead) {
+  Desk& first = start_job(2, /*keepers_host=*/0);
+  ASSERT_EQ(next_view(first, {0}), 2U);
+  Desk& second = start_keeper(2);
+  declare_dead(second, {process(0)}, Request::declare_dead);
+  EXPECT_EQ(next_view(second, {1}), 1U);
+}
+
+TEST_F(Keepers, MakeDoWithHalfOfTheWitnessesOnTheWordThatTheRestAreDead) {
+  see_end_of(start_job(2));
+  Desk& second = start_keeper(2);
+  declare_dead(second, {process(0)}, Request::declare_dead);
+  EXPECT_EQ(next_view(second, {1}), 2U);
+}
+
+TEST_F(Keepers, ThatAreAJobsFirstNeedMostOfItsFoundersOrHalfWithTheLowest) {
+  found(4);
+  const auto start_without = [this](Rank one, Rank other) -> Desk& {
+    Desk& desk = start_keeper(1);
+    desk.log().storage().offer(1, {Kind::retire, {process(one), process(other)}});
+    return desk;
+  };
+  EXPECT_EQ(next_view(start_without(2, 3), {0, 1}), 1U);
+  Desk& rival = start_without(0, 1);
+  EXPECT_EQ(next_view(rival, {2, 3}), 0U);
+  EXPECT_EQ(members[2].follower.word().standing, Standing::unsure);
+  declare_dead(rival, {process(0)});
+  EXPECT_EQ(next_view(rival, {2, 3}), 1U);
+}
+
+TEST_F(Keepers, ThatAreAJobsFirstDoWithoutFoundersThatWereRestartedOnTheirHosts) {
+  found(2);
+  Desk& desk = start_keeper(1);
+  desk.log().storage().offer(1, {Kind::replace, {process(0, 1)}});
+  members[0] = {{process(0, 1), desk.log().storage().read(0)}};
+  run(desk, all);
+  for (const wire::Member& doubted : desk.doubts(now)) desk.note_call(doubted, false, now);
+  EXPECT_EQ(next_view(desk, all), 1U);
+}
+
+TEST_F(Keepers, EnterAnAbortOnceTheyAreSureThatItsCallerWasARank) {
+  Desk& first = start_job(5);
+  ASSERT_EQ(next_view(first, {0, 1, 2, 3}), 2U);
+  see_end_of(first);
+  Desk& second = start_keeper();
+  for (const Rank rank : {4, 3}) EXPECT_FALSE(offer(second, {Kind::abort, {process(rank)}, rank}));
+  run(second, {0, 1, 2});
+  EXPECT_EQ(members[0].follower.word().abort_status, 3U);
 }
 
 TEST_F(Keepers, ThatShrinkToTheirOwnHostStepByStepBringNoOlderViewBack) {

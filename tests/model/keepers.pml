@@ -6,9 +6,12 @@
  * covers empty and old disks, and the earlier ones may run on. A keeper's number is its term. The
  * model has no clocks. Any rank may call any keeper or none, and a keeper may retire anybody, which
  * covers every partition and pause. Ranks may see a keeper end. Up to DEATHS ranks die, and the
- * keeper that each last called may see that. The operator may say so of the first, unless it had
- * gone on alone. With NEWCOMER, one keeper may admit a fourth process. NO_LEGACIES leaves out the
- * ends of keepers, which makes room for a deeper search.
+ * keeper that each last called may see that. The operator may say of the first that it is dead and
+ * has not gone on alone, if that is true. With NEWCOMER, one keeper may admit a fourth process.
+ * NO_LEGACIES leaves out the ends of keepers, which makes room for a deeper search.
+ *
+ * With LATE_KEEPERS the job has begun without one, and keeper 0 never runs. Before a keeper starts
+ * on a copy of the folder from that time, commands may retire any ranks there.
  *
  * It checks that of any two logs on which ranks have relied, one is a beginning of the other. So no
  * view's number is given out twice, and no commit that has succeeded is lost.
@@ -18,7 +21,7 @@
  *   NO_SETTLING      A rank relies on an entry as soon as its own copy has it.
  *   NO_ANCHORS       A keeper goes on with the ranks of its own host, unknown to all others.
  *   TRUST_OLD_LOG    A keeper that finds a founding in its storage is sure.
- *   RESTART_VOUCHES  A restarted process, with no copy of the log, pledges for its rank.
+ *   RESTART_VOUCHES  A rank is excused by its restart, or by the word that it is dead.
  *   RETIRE_VOUCHES   The operator's command excuses a rank that is alive.
  *   MOST_VOUCH       A keeper is sure once most ranks have pledged.
  *   REFUSAL_IS_DEATH An anchor whose host refuses calls is dead. A firewall can do that to any.
@@ -26,6 +29,8 @@
  *   NO_GATE          A command writes to an old copy of the log while no keeper runs on it.
  *   EARLY_ANCHOR     The newcomer is an anchor before any other has heard of it.
  *   EXCUSES_ADD_UP   A keeper does without the old one's host and a dead rank at once.
+ *   NO_WITNESS       A command writes to a folder that names no keeper, whatever the ranks know.
+ *   FEW_FOUNDERS     A job's first keeper needs only the ranks that its own log has left.
  * MAJORITIES is another design: most ranks must hold each entry, and most make a keeper sure.
  * With SHOW_TAKEOVER it fails once a later keeper has gone on without rank 0, and with
  * SHOW_MINORITY once one rank has gone on alone, which shows that they can.
@@ -78,6 +83,7 @@ short copy[RANKS], legacy[RANKS], next_legacy[RANKS];
 byte term[RANKS];
 byte spared, next_spared; /* Those whose keeper has said that it does nothing with rank 0 alone. */
 byte dead, excused, present = FOUNDERS, veterans = FOUNDERS;
+byte has_met_a_keeper, knows_a_sure_keeper; /* Only with LATE_KEEPERS. */
 short relied_on;
 
 inline choose_anchors() {
@@ -108,12 +114,38 @@ inline call() {
   next_legacy[r] = 0;
   next_spared = (next_spared & ~only(r)) | (spares_its_host(k) -> only(r) : 0);
   pledged[k] = pledged[k] | only(r);
+#ifdef LATE_KEEPERS
+#ifndef NO_WITNESS
+  has_met_a_keeper = has_met_a_keeper | only(r);
+#endif
+  knows_a_sure_keeper = knows_a_sure_keeper | (has(sure, k) -> only(r) : 0);
+#endif
 #ifdef NO_SETTLING
   if
   :: has(sure, k) -> rely()
   :: else
   fi
 #endif
+}
+
+#if defined(LATE_KEEPERS) && !defined(FEW_FOUNDERS)
+#define has_no_rivals(k) ((pledged[k] & holders(log[k]) & knows_a_sure_keeper) != 0 || 2 * count_of(holders(log[k])) > RANKS)
+#else
+#define has_no_rivals(k) true
+#endif
+
+/* Rank r is the witness. It uses this copy of the folder from now on, or a later one. */
+inline retire_without_a_keeper() {
+  select(r : 0 .. RANKS - 1);
+  if
+  :: log[k] == 0 && !has(dead | has_met_a_keeper, r) ->
+     term[r] = k; append((r + 1) % 3 + 1);
+     if
+     :: append((r + 2) % 3 + 1)
+     :: skip
+     fi
+  :: skip
+  fi
 }
 
 inline count_pledges() {
@@ -181,8 +213,12 @@ inline end_keeper() {
 
 active proctype world() {
   byte r, k;
+#ifdef LATE_KEEPERS
+  running = 0; sure = 0;
+#else
   pledged[0] = FOUNDERS; next_spared = FOUNDERS;
   choose_anchors();
+#endif
 end:
   do
   :: atomic {
@@ -194,7 +230,7 @@ end:
           term[r] <= k &&
 #endif
           (begins(log[k], copy[r]) || begins(copy[r], log[k])) -> d_step { call() }
-       :: has(running & ~sure, k) -> d_step { count_pledges() }
+       :: has(running & ~sure, k) && has_no_rivals(k) -> d_step { count_pledges() }
        :: has(running & sure, k) && r == 0 -> d_step { settle() }
        :: has(running & sure, k) && length_of(log[k]) < ENTRIES && has(holders(log[k]), r) ->
           if
@@ -218,6 +254,9 @@ end:
           :: log[k] == 0 -> append(2); append(3)
           :: skip
           fi;
+#endif
+#ifdef LATE_KEEPERS
+          retire_without_a_keeper();
 #endif
           started++; running = running | only(k);
 #ifdef TRUST_OLD_LOG

@@ -48,7 +48,7 @@ void cut_from_keeper(Scenario& job, Rank rank) {
 
 void retire_at_keeper(Scenario& job, Rank rank, bool is_dead) {
   launch::Command command{"retire", "--ranks", std::to_string(rank)};
-  if (is_dead) command.emplace_back("--dead");
+  if (is_dead) command.insert(command.end(), {"--dead", "--last-commit", "none"});
   launch::run_command(on_switch(job, command));
 }
 

@@ -17,6 +17,7 @@
 #include "membership/keeper.hpp"
 #include "membership/keeper_line.hpp"
 #include "membership/roll_call.hpp"
+#include "membership/witness.hpp"
 
 namespace landfall::cli {
 namespace {
@@ -66,6 +67,30 @@ std::vector<Rank> parse_ranks(const std::string& text, Rank size) {
   return ranks;
 }
 
+/// As `--last-commit` gives it.
+std::string last_commit_of(const membership::Job& job) {
+  const auto& commit = job.checkpoint();
+  return commit ? std::to_string(commit->number) : "none";
+}
+
+std::string explain_refusal(const membership::Job& job, bool are_dead,
+                            const std::string& last_commit) {
+  const std::string known = last_commit_of(job);
+  if (!are_dead || last_commit == known) return membership::EntryRefused().what();
+  if (!last_commit.empty()) {
+    return fmt::format(
+        "the last commit in the keeper's log is {}, not {}. If the job got further, the ranks that "
+        "remain cannot go on: end them with `landfall abort`, and resume from a checkpoint folder",
+        known, last_commit);
+  }
+  return fmt::format(
+      "the dead ranks may have gone on with another keeper before they ended, and the rest would "
+      "then go on from an older commit. The last commit in this keeper's log is {0}, and its last "
+      "view is {1}. If the dead ranks' output shows that they got no further, repeat the command "
+      "with `--last-commit {0}`. Otherwise end the job, and resume it from a checkpoint folder",
+      known, job.view().number);
+}
+
 /// A running job's log, for a command that adds to it.
 class Scribe {
  public:
@@ -86,24 +111,31 @@ class Scribe {
     rpc_.finish_calls();
   }
 
-  void retire(const std::string& list, bool are_dead) {
+  /// `last_commit` is empty unless the operator states it.
+  void retire(const std::string& list, bool are_dead, const std::string& last_commit) {
     const membership::Job& newest = log_.jobs().back();
     const std::vector<Rank> ranks = parse_ranks(list, newest.size());
     // They are chosen once, so that a replacement which gets in first is not ended in their place.
     std::vector<membership::Roster> by_stage;
+    membership::Roster named;
     for (const membership::Job& stage : log_.newest_jobs()) {
+      for (const Rank rank : ranks) {
+        if (rank < stage.size()) named.push_back(stage.roster()[rank]);
+      }
       by_stage.push_back(log_.processes_to_end(membership::Entry::Kind::retire, stage, ranks));
-      if (are_dead) declare_dead(stage, ranks);
     }
+    membership::require_a_witness(rpc_, log_, newest, by_stage.back());
+    if (are_dead) tell_the_keeper(membership::Request::declare_dead, named);
     // A keeper that has just started may be about to hear from the ranks.
     const Clock::time_point end =
         Clock::now() + membership::idle_report_period(newest.size()) + patience;
-    while (!try_to_retire(by_stage.back())) {
-      if (Clock::now() >= end) {
-        throw std::runtime_error(membership::EntryRefused().what() +
-                                 name_the_unheard(log_.storage(), newest.run()));
-      }
-      std::this_thread::sleep_for(100ms);
+    for (;; std::this_thread::sleep_for(100ms)) {
+      if (last_commit == last_commit_of(newest))
+        tell_the_keeper(membership::Request::excuse, named);
+      if (try_to_retire(by_stage.back())) break;
+      if (Clock::now() < end) continue;
+      throw std::runtime_error(explain_refusal(newest, are_dead, last_commit) +
+                               name_the_unheard(log_.storage(), newest.run()));
     }
     // A keeper may refuse for an earlier stage whose ranks have all gone, so that is no failure.
     for (const membership::Roster& processes : by_stage) try_to_retire(processes);
@@ -132,12 +164,8 @@ class Scribe {
     return false;
   }
 
-  void declare_dead(const membership::Job& stage, const std::vector<Rank>& ranks) try {
-    membership::Roster dead;
-    for (const Rank rank : ranks) {
-      if (rank < stage.size()) dead.push_back(stage.roster()[rank]);
-    }
-    log_.storage().tell_of_ends(membership::Request::declare_dead, dead);
+  void tell_the_keeper(membership::Request request, const membership::Roster& dead) try {
+    log_.storage().tell_of_ends(request, dead);
   } catch (const membership::KeeperUnreachable&) {
     return;  // If the job needs its keeper, the entry fails and says so.
   }
@@ -207,7 +235,20 @@ void add_retire_command(CLI::App& app) {
       ->required();
   const CLI::Option* dead = command->add_flag("--dead")->description(
       "State that their processes have ended. If they have not, the job may split in two");
-  command->callback([=] { Scribe(*job_dir).retire(*ranks, !dead->empty()); });
+  const auto last_commit = std::make_shared<std::string>();
+  const auto check_commit = [](std::string& text) -> std::string {
+    const auto number = bootstrap::parse_number<std::uint64_t>(text);
+    if (number) text = std::to_string(*number);
+    return number || text == "none" ? "" : "it must be the number of a commit, or `none`";
+  };
+  command
+      ->add_option(
+          "--last-commit", *last_commit,
+          "State that they got no further than this commit. If they did, that work is lost")
+      ->type_name("NUMBER|none")
+      ->transform(CLI::Validator(check_commit, ""))
+      ->needs("--dead");
+  command->callback([=] { Scribe(*job_dir).retire(*ranks, !dead->empty(), *last_commit); });
 }
 
 void add_abort_command(CLI::App& app) {

@@ -83,6 +83,7 @@ wire::Letter Sessions::answer(const wire::Greeting& greeting) {
   context_.ledger.deliver(context_.host);
   if (answer.verdict == Verdict::wrong_peer) return {answer};
   answer.session = messaging_.revocations().count();
+  answer.is_retry = views_.has_met_a_keeper() ? 1 : 0;
   wire::Letter letter{answer};
   letter.enclose(standings());
   return letter;
@@ -130,6 +131,8 @@ Verdict Sessions::judge_fence(const wire::Greeting& greeting) {
   // A vacancy stands for the keeper or the user here.
   if (request == wire::FenceRequest::abort)
     return sender.is_vacancy() || learn(sender) ? Verdict::accepted : Verdict::replaced;
+  if (request == wire::FenceRequest::question)
+    return is_closing() ? Verdict::left : Verdict::accepted;
   if (!sender.is_changed()) return Verdict::wrong_peer;
   // The report comes only after the answer. With this, one call is enough for a lone replacement.
   learn(wire::vacancy_behind(sender));

@@ -15,6 +15,7 @@ void Views::start(Function<void()> on_change) {
 }
 
 void Views::follow_log(std::span<const wire::Member> holders) {
+  has_met_a_keeper_ = true;
   for (const wire::Member& holder : holders) {
     // One that has left is as good as gone, and its sends must still be able to settle.
     if (holder.is_changed() && context_.peer(holder.rank).state != PeerState::left)

@@ -30,6 +30,8 @@ class Views {
 
   /// Rejects the processes that the log has ended.
   void follow_log(std::span<const wire::Member> holders);
+  /// Whether that has ever been called.
+  [[nodiscard]] bool has_met_a_keeper() const { return has_met_a_keeper_; }
   /// The log says that the job is aborted. The neighbours are told before this process exits.
   void abort(int status);
   /// Makes that view the present one. It ends at once if the job has changed since.
@@ -74,6 +76,7 @@ class Views {
   Function<void()> on_change_;
   std::uint64_t number_ = 0;
   bool is_over_ = true;
+  bool has_met_a_keeper_ = false;
   std::string due_end_;
   /// The last process of each rank with which a session or a readmission has failed.
   absl::flat_hash_map<Rank, std::uint64_t> lost_lives_;

@@ -18,13 +18,13 @@ need(CONTROL or go_on(ranks[::3]), "ranks 0 and 3 did not go on")
 ranks[3].kill()
 job.keeper()
 need(any(all("hears too few" in view for view in together(rest, "view")) for _ in range(6)), "the second keeper was not found")
-done = job.landfall(job.keeper_hosts[0], "retire", "--ranks", "3", "--dead")
+done = job.landfall(job.keeper_hosts[0], "retire", "--ranks", "3", "--dead", "--last-commit", "1")
 if done.returncode == 0:
     bug("the command was accepted, although rank 0 may work on with the first keeper")
 if "does not hear rank 0" not in done.stderr:
     bug(f"the refusal does not say which rank to check: {done.stderr}")
 ranks[0].kill()
-job.landfall(job.keeper_hosts[0], "retire", "--ranks", "0,3", "--dead")
+job.landfall(job.keeper_hosts[0], "retire", "--ranks", "0,3", "--dead", "--last-commit", "1")
 if not go_on(rest):
     bug("the survivors get no view")
 holds("the command named rank 0, and the job went on once that was declared dead too")

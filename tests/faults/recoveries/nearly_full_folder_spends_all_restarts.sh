@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of --restart. A rank crashes while the job folder's disk has one free block, for at most 5 s. The job
 # must go on from its checkpoint in memory. CONTROL: the disk has no free block.
-# Known issue: one crash used up all restarts
 source "$(dirname "$0")/../saves/lib.sh"
 build ../handovers/leavers
 small_disk disk 2m

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of "no older view comes back to life", V1 and V5. Rank 1 is cut off and retired. Rank 0 commits on the
 # host of the keeper, which then dies, as the operator truly says. Rank 1 must get no view. CONTROL=1: the job has a folder.
-# Known issue: an older view came back
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 job = Job(2, folder=CONTROL, LANDFALL_PEER_TIMEOUT="2s")
@@ -18,6 +17,8 @@ keeper.kill()
 ranks[0].kill()
 job.keeper()
 need(until(lambda: sleep(0.5) or job.landfall(hosts[2], "retire", "--ranks", "0", "--dead").stderr.find("log is empty") < 0, 10), "no log")
+if not CONTROL and "is 1, not 2" not in (said := job.landfall(hosts[2], "retire", "--ranks", "0", "--dead", "--last-commit", "2").stderr):
+    bug(f"the command was told of commit 2, and said '{said}'")
 view = ranks[1].do("view")
 if view.startswith("ok"):
     bug(f"an older view came back: '{first[3:]}' committed 2, and the retired rank then got '{view[3:]}' (number, members, commit)")

@@ -67,6 +67,6 @@ for view in list(views):
 if not has_gone_on:
     if not any(each.answers.get("joined", "").startswith("ok") for each in ranks):
         holds("every rank was killed or retired, so the job has ended")
-    bug(f"no commit once all was healed: {views[-1]} {[(each.answers.get('joined', '-')[:9], each.lines[-1:] and each.lines[-1][:60]) for each in ranks]}")
+    bug(f"no commit once all was healed: {views[-1:]} {[(each.answers.get('joined', '-')[:9], each.lines[-1:] and each.lines[-1][:60]) for each in ranks]}")
 holds(f"{views[-1][0]} views and {len(commits)} commits")
 END

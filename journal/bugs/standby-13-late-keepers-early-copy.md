@@ -1,0 +1,25 @@
+# A copy of the folder from before a late keeper forked the log
+
+**Found** by a model-made reading of the fix for early copies. Scripts then showed two forms.
+
+**Cause.** Commands and restarts wrote straight to a folder that named no keeper. No later keeper could
+then serve the ranks. Worse, each side of a cut could retire the other in its own copy, and both then got
+a view 1.
+
+**Fix.** Such a writer first asks one running rank whether it has met a keeper, or knows more than the log.
+And a job's first sure keeper needs most of the founders.
+
+**Test.** `late_keepers_early_copy_forks.sh`, `two_late_keepers_split_the_job.sh`, `Keepers.ThatAreAJobsFirst*`,
+and the model's `NO_WITNESS` and `FEW_FOUNDERS`.
+
+**Wrong guesses.** The witness alone seemed enough, but it may be a rank that was retired and has not heard.
+Asking all ranks would make two replacements wait for each other.
+
+**Cost.** One call more for a restart without a keeper. `retire` fails there if it reaches no rank. A late keeper
+needs the operator if most founders were retired or moved before it came.
+
+A founder that was restarted on its own host still counts, or one crash would stall a job of two. So one form
+is left. A rank is retired behind a cut before any keeper starts, and never hears of it. The others commit, all
+die, and are restarted on their hosts beside that rank, on a copy from before its retirement. Nothing that is
+left then differs from a job whose ranks died at the cut. The model also assumes that a witness does not go back to
+an earlier copy of the folder, follow a keeper there, and then return.
