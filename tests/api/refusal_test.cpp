@@ -100,5 +100,25 @@ TEST_F(Refusal, OfASendFailsAReceiveWhoseBufferFollows) {
   EXPECT_THAT(late.wait(), FailedWith(ErrorCode::invalid_argument));
 }
 
+TEST_F(Refusal, OfASuppliedBufferKeepsItsPlaceThroughACancel) {
+  const MutableBuffer null(nullptr, size);
+  expect_no_shift_after_receive(size, [&](Callback done) {
+    const OperationId id = receiver_.receive(0, tag, {}, std::move(done), {.buffer_follows = true});
+    receiver_.supply_buffer(id, {&null, 1});
+    receiver_.cancel(id);
+  });
+}
+
+TEST_F(Refusal, OfASuppliedBufferRevokesNothingAtTheClose) {
+  const ConstBuffer null(nullptr, size);
+  const Transfer sent =
+      send(sender_.channel(1), 1, tag, {}, {.revoke_on_close = true, .buffer_follows = true});
+  sender_.supply_buffer(sent.id(), {&null, 1});
+  EXPECT_THAT(sent.wait(), FailedWith(ErrorCode::invalid_argument));
+  const Transfer other = receive(receiver_.channel(1), 0, tag + 1, size);
+  sender_.close();
+  EXPECT_THAT(other.wait(), FailedWith(ErrorCode::peer_left));
+}
+
 }  // namespace
 }  // namespace landfall::test

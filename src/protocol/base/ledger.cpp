@@ -132,6 +132,7 @@ void Ledger::complete_early(Operation& operation, CauseRef failure) {
   report.header = operation.header;
   report.label = operation.label;
   report.callback = std::exchange(operation.callback, {});
+  report.revoke_on_close = std::exchange(operation.revoke_on_close, false);
   report.on_completion = operation.on_completion;
   report.failure = std::move(failure);
   if (not_taken_ != pending_.end() && &*not_taken_ == &operation) ++not_taken_;

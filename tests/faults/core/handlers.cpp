@@ -43,6 +43,11 @@ int main(int, char** arguments) {
     const auto old = std::signal(SIGSEGV, [](int) { _exit(3); });
     std::signal(SIGSEGV, old);
   }
+  if (has_handlers && mode == "default" && !is_control()) {
+    std::thread([] {
+      for (;;) std::signal(SIGSEGV, SIG_DFL);
+    }).detach();
+  }
   meet(node);
   static char record[4096];
   const Completion done = block_on([&](auto then) {

@@ -2,7 +2,6 @@
 # M10: a model-made test of a cancel of a send, and of a receive, that has already failed because
 # of a bad supplied buffer. "Cancelling a finished operation: nothing happens".
 # CONTROL=1 leaves the cancel out.
-# Known issue: the wrong receive
 source "$(dirname "$0")/../core/lib.sh"
 build supplied_buffers
 wrong=

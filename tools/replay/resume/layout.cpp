@@ -122,7 +122,7 @@ std::vector<Rank> Layout::parts_of(Rank rank) const {
 Rank Layout::runner_of(Rank part, Position task) {
   if (!is_spread(part)) return hands_[part].front().rank;
   const Spread& of = spread(part);
-  return of.runners[of.block_at.at(task)];
+  return of.runners.at(of.block_at.at(task));
 }
 
 std::vector<Part::Send> Layout::sends_into(Rank part, Position block) {
