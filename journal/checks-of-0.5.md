@@ -38,12 +38,3 @@ about 80.
 | `keeper/long_log_is_never_relearned` | 91c7e1c7 | Its 3,000 commits had not ended in time |
 
 `everything/whole_record` failed once on seed 91112, of twelve seeds: see [the finds](finds/recoveries.md).
-
-## Leads from reading the parsers
-
-None was reproduced, and none has a fuzzer yet.
-
-- `read_part` checks no block index, so a sealed but wrong part may read out of bounds.
-- A multicast's receiver trusts the size that the root sends, in `Receiver::fetch_tile`.
-- `Copies::spread` checks no seat of the census.
-- One malformed report may fail all of `landfall status`.

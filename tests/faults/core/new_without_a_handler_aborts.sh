@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# R43: a moment without memory costs only time, whatever the program's `operator new` is like.
+# A moment without memory costs only time, whatever the program's `operator new` is like.
 # CONTROL=1: no allocation fails.
 # Known issue: aborted
 source "$(dirname "$0")/lib.sh"
