@@ -10,3 +10,5 @@ was sent an answer that it never received, for which `close` waited.
 **Test.** `killed_leaver_*.sh`.
 
 **Cost.** One receive for each leaver.
+
+[One rule](../one-rule-for-leaving.md) has since replaced this fix, and its limits.

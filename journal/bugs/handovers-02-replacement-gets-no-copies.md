@@ -12,3 +12,5 @@ may be waiting in `next_view` for the leaver.
 
 **Cost.** Each replacement has one more subscription, and reads how much memory is free. Until it
 restores, it may fill a quarter of that, and if it leaves it hands nothing on.
+
+[One rule](../one-rule-for-leaving.md) has since replaced this fix, and its limits.

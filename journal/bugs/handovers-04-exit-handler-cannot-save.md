@@ -11,3 +11,5 @@ over what is new. Running it last would let transfers use freed static buffers f
 
 **Cost.** If a later handler saves, and then neither finishes, closes nor destroys its `Checkpoints`,
 that save is not handed over, as in 0.4.
+
+[One rule](../one-rule-for-leaving.md) has since replaced this fix, and its limits.

@@ -1,13 +1,18 @@
-# A `close` that hands copies over can outlast its 6.8 s (open)
+# A `close` that handed copies over outlasted its 6.8 s
 
-**Found** by a model-made attempt to break the handover: 7.4 to 7.6 s with stopped peers.
+**Found** by a model-made attempt to break the handover: 7.4 to 8 s with stopped peers.
 
-**Cause.** The leaver waits until a stopped member is lost, and only then asks the next and sends its
-images. Large images take longer still.
+**Cause.** The leaver waited until a stopped member was lost, which takes 7.7 s, before it asked the
+next. The limit of `close` began only after that.
 
-**Fix.** None yet. To give up at the bound would leave with the last copy of a confirmed checkpoint.
+**Fix.** Silent processes are waited for together, and only while an image still needs one. The time
+counts towards the limit.
 
 **Wrong guesses.** That the stopped members time out one after another. With a receive on each, so
 that all time out together, `close` still took 7.3 s with 16 of 32 ranks stopped.
 
-**Test.** `close_waits_for_stopped_ranks.sh`, marked as a known issue.
+**Test.** `close_waits_for_stopped_ranks.sh`.
+
+**Cost.** Farewells get what is left of the limit, and 0.4 s at least. With no handover they get 6.6 s,
+since the tick that ended them at 6.8 s could come 0.1 s late. Images that are still moving are waited
+for, however long that takes.

@@ -4,9 +4,9 @@
 #include <cstdlib>
 #include <mutex>
 
+#include "checkpoint/own_node.hpp"
 #include "checkpoint/protocol.hpp"
 #include "landfall/block_on.hpp"
-#include "node/core.hpp"
 #include "node/exit_check.hpp"
 #include "node/inner_posts.hpp"
 #include "store/side_thread.hpp"
@@ -14,7 +14,7 @@
 namespace landfall {
 
 using checkpoint::Group;
-using checkpoint::Heir;
+using checkpoint::OwnNode;
 using checkpoint::Protocol;
 
 namespace {
@@ -22,35 +22,27 @@ namespace {
 /// For the others to end a last collective, in a job that is ending without `finish`.
 constexpr std::chrono::seconds time_to_follow_a_departure{2};
 
-/// Reaches the protected member.
-struct OwnNode : Channel {
-  explicit OwnNode(const Channel& node) : Channel(node) {}
+/// The same in all processes of this run. One that never gathered with others is its own run.
+std::uint32_t run_of(const wire::Member& self) {
+  return self.run == wire::Run{} ? self.life
+                                 : checkpoint::crc64(std::as_bytes(std::span(self.run)));
+}
 
-  [[nodiscard]] detail::Core& core() const { return *core_; }
-  [[nodiscard]] std::shared_ptr<Heir> heir() const {
-    const auto early = std::static_pointer_cast<Heir>(core_->early_heir.lock());
-    return early ? early : std::make_shared<Heir>(*this);
-  }
-  /// The same in all processes of this run. One that never gathered with others is its own run.
-  [[nodiscard]] std::uint32_t run() const {
-    const wire::Member& self = core_->views.self;
-    return self.run == wire::Run{} ? self.life
-                                   : checkpoint::crc64(std::as_bytes(std::span(self.run)));
-  }
-};
-
+/// The node itself closes only after static destructors, which may free buffers that are in use.
 /// Exit handlers that run after this one may still save and finish.
-void prepare_to_exit() {
-  for (const auto& core : detail::living_cores()) core->prepare_to_leave(/*is_final=*/false);
+void hand_over_at_exit() {
+  const auto hand_over = [] {
+    for (const auto& core : detail::living_cores()) core->prepare_to_leave();
+  };
+  std::atexit(hand_over);
+  std::at_quick_exit(hand_over);
 }
 
 }  // namespace
 
 void detail::shelter_copies(const Channel& node) {
-  const auto heir = std::make_shared<Heir>(node);
-  heir->copies()->measure_room();
-  heir->serve({});
-  OwnNode(node).core().early_heir = heir;
+  checkpoint::Handover::of(node)->serve();
+  hand_over_at_exit();
 }
 
 struct Checkpoints::State {
@@ -60,7 +52,7 @@ struct Checkpoints::State {
           thread.run_at(Clock::now() + time_to_follow_a_departure,
                         [this, view] { handle_departure(view); });
         }),
-        protocol(node, waiter, options, node.run(), node.heir()) {}
+        protocol(node, waiter, options, run_of(node.core().views.self)) {}
 
   /// Runs `call` on the thread, and then `callback` on a worker. It needs `mutex`.
   void post(Function<void()> call, Callback callback) {
@@ -128,14 +120,7 @@ Checkpoints::Checkpoints(const Channel& node, const CheckpointOptions& options)
                     "a node can have only one `Checkpoints`, since the job's log has one series of "
                     "commits: keep the first, or run the further work as another stage");
   }
-  if (!options.folder.empty()) return;
-  state_->node.core().before_leaving(
-      [weak = std::weak_ptr(state_->protocol.handover())](bool is_final) {
-        if (const auto handover = weak.lock()) handover->leave(is_final);
-      });
-  // The node itself closes only after static destructors, which may free buffers that are in use.
-  std::atexit(prepare_to_exit);
-  std::at_quick_exit(prepare_to_exit);
+  if (options.folder.empty()) hand_over_at_exit();
 }
 
 Checkpoints::Checkpoints(Checkpoints&& other) noexcept = default;

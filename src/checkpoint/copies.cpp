@@ -55,7 +55,6 @@ std::vector<Pinned> fetch(const Group& group, std::span<const BlockName> names) 
 
 void Copies::add(const ImageName& name, Pinned image) {
   const std::scoped_lock lock(mutex_);
-  if (is_given_up_) fail(ErrorCode::closed, "this member is leaving the job");
   images_.emplace(name, std::move(image));
 }
 
@@ -78,18 +77,32 @@ void Copies::keep_only(const Label& label) {
     if (image->first.nonce != label.nonce) dropped.insert(dropped.end(), images_.extract(image));
     image = next;
   }
+  std::erase_if(unfinished_, [&](const auto& image) { return image.first.nonce != label.nonce; });
 }
 
-bool Copies::take_room(std::uint64_t bytes) {
+std::uint64_t Copies::take(const Piece& piece, std::span<const std::byte> bytes) {
   const std::scoped_lock lock(mutex_);
-  if (bytes > room_bytes_) return false;
-  room_bytes_ -= bytes;
-  return true;
-}
-
-void Copies::give_up() {
-  const std::scoped_lock lock(mutex_);
-  is_given_up_ = true;
+  if (images_.contains(piece.name)) return piece.image_bytes;
+  auto found = unfinished_.find(piece.name);
+  if (found == unfinished_.end()) {
+    if (bytes.empty()) return 0;
+    // Unlike `new`, this does not have the control thread wait for memory.
+    void* data = nullptr;
+    if (piece.offset > 0 || piece.image_bytes > room_bytes_ ||
+        ::posix_memalign(&data, image_alignment, piece.image_bytes) != 0)
+      return refused;
+    room_bytes_ -= piece.image_bytes;
+    Unfinished image{{data, ::free}, {static_cast<std::byte*>(data), piece.image_bytes}};
+    found = unfinished_.emplace(piece.name, std::move(image)).first;
+  }
+  auto& [memory, whole, filled] = found->second;
+  if (piece.offset > filled || bytes.size() > whole.size() - piece.offset) return refused;
+  std::ranges::copy(bytes, whole.subspan(piece.offset).begin());
+  filled = std::max(filled, piece.offset + bytes.size());
+  if (filled < whole.size()) return filled;
+  images_.emplace(piece.name, Pinned(whole, std::move(memory)));
+  unfinished_.erase(found);
+  return piece.image_bytes;
 }
 
 Images Copies::images() const {
@@ -115,7 +128,8 @@ void Copies::measure_room(const Group& group, const Label& label) {
   room_bytes_ = std::max(as_for_a_save, share);
 }
 
-void Copies::spread(Group& group, const Label& label, std::span<const PartId> wanted) {
+void Copies::spread(Group& group, const Label& label, std::span<const PartId> wanted,
+                    const std::function<void()>& last_step) {
   const Images held = images_of(label);
   const Published published(group.store(), held);
 
@@ -154,6 +168,7 @@ void Copies::spread(Group& group, const Label& label, std::span<const PartId> wa
       for (Pinned& image : fetch(group, some)) add(missing[next++], std::move(image));
     }
     measure_room(group, label);
+    last_step();
   });
   pairs_ = std::move(pairs);
 }

@@ -20,11 +20,20 @@ struct ImageName {
 
 using Images = std::map<ImageName, Pinned>;
 
+/// Some bytes of an image, from a process that leaves.
+struct Piece {
+  ImageName name;
+  std::uint64_t image_bytes = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+};
+
 /// The images that this process keeps in memory, for itself and for others. Any thread may use it,
 /// but for `spread` and `pairs`.
 class Copies {
  public:
-  /// Throws `closed` after `give_up`.
+  static constexpr std::uint64_t refused = UINT64_MAX;
+
   void add(const ImageName& name, Pinned image);
   /// Empty if this process lacks it.
   [[nodiscard]] Pinned find(const ImageName& name) const;
@@ -34,27 +43,33 @@ class Copies {
   void measure_room(const Group& group, const Label& label);
   /// The same for a process that has no view yet.
   void measure_room();
-  /// For an image of a member that leaves. False if this process has taken all that it may.
-  bool take_room(std::uint64_t bytes);
-  /// No later save can succeed, since it could count on this process.
-  void give_up();
+  /// Returns how many of the image's first bytes this process now has, or `refused` if it has no
+  /// room. The pieces of one image may come from several processes, and it takes room only once.
+  std::uint64_t take(const Piece& piece, std::span<const std::byte> bytes);
   [[nodiscard]] Images images() const;
+  [[nodiscard]] Images images_of(const Label& label) const;
 
   /// All members call it. Afterwards two hosts have each part, and this member has the `wanted`
   /// ones, which are in rising order. Throws `bad_checkpoint` if no member has some part.
-  void spread(Group& group, const Label& label, std::span<const PartId> wanted);
+  /// `last_step` runs once this member has its images, and before the call returns on any member.
+  void spread(Group& group, const Label& label, std::span<const PartId> wanted,
+              const std::function<void()>& last_step);
 
   /// The pairs of ranks to which the last `spread` has left some part.
   [[nodiscard]] const std::set<std::pair<Rank, Rank>>& pairs() const { return pairs_; }
 
  private:
-  [[nodiscard]] Images images_of(const Label& label) const;
+  struct Unfinished {
+    std::shared_ptr<void> memory;
+    std::span<std::byte> bytes;
+    std::uint64_t filled = 0;
+  };
 
   std::set<std::pair<Rank, Rank>> pairs_;
   mutable std::mutex mutex_;
   Images images_;
+  std::map<ImageName, Unfinished> unfinished_;
   std::uint64_t room_bytes_ = 0;
-  bool is_given_up_ = false;
 };
 
 }  // namespace landfall::checkpoint

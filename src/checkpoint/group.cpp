@@ -15,6 +15,8 @@ struct Verdict {
   std::array<char, 1023> message{};
 };
 
+}  // namespace
+
 std::uint64_t this_kernel() {
   std::uint64_t hash = 0;
   os::for_each_line("/proc/sys/kernel/random/boot_id", [&](const char* line) {
@@ -24,8 +26,6 @@ std::uint64_t this_kernel() {
   return hash;
 }
 
-}  // namespace
-
 Group::Group(View view, Waiter waiter)
     : view_(std::move(view)),
       waiter_(std::move(waiter)),
@@ -34,7 +34,8 @@ Group::Group(View view, Waiter waiter)
       collectives_(view_.channel(collectives_channel),
                    Sources::of({view_.members().begin(), view_.members().end()})),
       store_(view_.channel(store_channel), {.cache_bytes = UINT64_MAX, .unpinned_bytes = 0}),
-      hosts_(gather_sites()) {
+      sites_(gather_sites()),
+      hosts_(sites_) {
   waiter_.watch(view_, view_.channel(collectives_channel));
 }
 

@@ -11,6 +11,9 @@
 
 namespace landfall::checkpoint {
 
+/// Tells the kernel of this host from others.
+std::uint64_t this_kernel();
+
 /// The members of one view. All call these in the same order. Calls block, and throw `Exception`.
 class Group {
  public:
@@ -24,6 +27,7 @@ class Group {
   [[nodiscard]] Rank rank_at(Seat seat) const { return view_.members()[seat]; }
   /// The leader acts for all, in the log and in a folder.
   [[nodiscard]] bool leads() const { return seat_ == 0; }
+  [[nodiscard]] const std::vector<Site>& sites() const { return sites_; }
   [[nodiscard]] const Hosts& hosts() const { return hosts_; }
   [[nodiscard]] const Store& store() const { return store_; }
   [[nodiscard]] const Waiter& waiter() const { return waiter_; }
@@ -59,6 +63,7 @@ class Group {
   Seat seat_;
   Collectives collectives_;
   Store store_;
+  std::vector<Site> sites_;
   Hosts hosts_;
 };
 

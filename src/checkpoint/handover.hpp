@@ -2,56 +2,53 @@
 
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <vector>
 
+#include "checkpoint/courier.hpp"
 #include "checkpoint/heir.hpp"
 
 namespace landfall::checkpoint {
 
-/// A member that leaves before `finish` first gives its images to members that stay, so that each
-/// is still on two hosts. docs/design/checkpoints.md has the steps.
-class Handover {
+/// Keeps one rule: from the moment that a process begins to leave, nobody may count on its images
+/// until it has given them to processes that stay. docs/design/checkpoints.md has the steps.
+class Handover : public std::enable_shared_from_this<Handover> {
  public:
-  Handover(const Channel& node, std::shared_ptr<Heir> heir);
+  /// A node has one, which lasts from `serve` until the node closes.
+  static std::shared_ptr<Handover> of(const Channel& node);
+  explicit Handover(const Channel& node);
 
+  [[nodiscard]] const std::shared_ptr<Copies>& copies() const { return copies_; }
+
+  /// From now on this process takes images, and hands over what it has when it leaves.
+  void serve();
   /// Comes before the members meet, so that all of them answer once one has entered.
-  void serve(const View& view) const { heir_->serve(view.members()); }
+  void serve(const View& view);
   void enter(const Group& group);
   /// The work is finished, so nothing is left to hand over.
   void finish();
-  /// Blocks until the images have been handed over, and needs no worker. Any thread but the control
-  /// thread may call it, any number of times. Unless it `is_final`, saves can still succeed.
-  void leave(bool is_final) noexcept;
+
+  // These block until the images have been handed over, and need no worker. Any thread but the
+  // control thread may call them, any number of times.
+  void leave();
+  /// Comes before the members count on this one's images of that checkpoint.
+  void pass_on_if_leaving(const Label& label);
 
  private:
-  struct Place {
-    std::vector<Rank> members;
-    Seat seat;
-    Hosts hosts;
-  };
-  /// An image that is not yet known to be on two hosts that stay.
-  struct Bequest {
-    ImageName name;
-    Pinned image;
-    std::optional<Seat> holder{};
-    bool is_safe = false;
-  };
+  Courier::Answerer answerer();
+  void hand_over(const Images& images) const;
 
-  void hand_over(const Place& place, const Images& images);
-  [[nodiscard]] std::vector<Seat> find_stayers(const Place& place, Clock::duration patience) const;
-  /// Throws if that member is lost or has left.
-  void offer(std::span<Bequest* const> bequests, Rank rank, Seat seat) const;
-  void ask(Rank rank, Tag tag, ConstBuffer question) const;
-  [[nodiscard]] Heir::Answer await_answer(Rank rank, std::size_t bytes,
-                                          std::optional<Clock::time_point> hurry_at = {}) const;
+  Channel node_;
+  std::shared_ptr<Copies> copies_ = std::make_shared<Copies>();
+  std::shared_ptr<Courier> courier_;
+  Heir heir_;
+  std::once_flag serves_calls_;
+  std::once_flag serves_sessions_;
 
-  Channel channel_;
-  std::shared_ptr<Copies> copies_;
-  std::shared_ptr<Heir> heir_;
   std::mutex mutex_;
-  std::optional<Place> place_;
-  std::optional<std::set<ImageName>> offered_;  ///< Since it began to leave.
+  Rank partner_;                           ///< It has most of the images already.
+  std::vector<std::uint64_t> kernels_;     ///< By rank, as far as they are known.
+  std::map<Rank, std::uint32_t> members_;  ///< Their generations, in the last view that it entered.
+  bool is_leaving_ = false;
 };
 
 }  // namespace landfall::checkpoint

@@ -6,96 +6,57 @@
 
 namespace landfall::checkpoint {
 
-void Heir::serve(std::span<const Rank> members) {
-  std::unique_lock lock(mutex_);
-  // A rank that has left can be a member again only as a new process.
-  for (const Rank member : members) is_leaving_[member] = waiting_.contains(member) ? 1 : 0;
+void Heir::set_members(std::span<const Rank> members) {
+  const std::scoped_lock lock(mutex_);
   members_.assign(members.begin(), members.end());
-  if (std::exchange(is_serving_, true)) return;
-  lock.unlock();
-  detail::subscribe(
-      channel_, {leaving_tag, list_tag}, {},
-      [self = shared_from_this()](Message message) { self->handle(message); },
-      [](const Completion&) {}, {.is_inner = true});
+  for (const Rank member : members) {
+    if (!waiting_.contains(member)) leavers_[member] = 0;
+  }
 }
 
 void Heir::stop_taking() {
-  std::unique_lock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   is_taking_ = false;
-  has_changed_.wait(lock, [this] { return pending_ == 0; });
 }
 
-void Heir::handle(const Message& message) {
+void Heir::answer(Rank source, std::span<const std::byte> question, Reply reply) {
+  if (question.size() < sizeof(Heading)) return;
+  const auto [ask, sender] = wire::load<Heading>(question);
   const std::scoped_lock lock(mutex_);
-  const Rank source = message.source();
-  if (message.tag() == list_tag) return answer(source, choose(message));
-  if (message.tag() == hurry_tag) {
-    if (waiting_.erase(source) > 0) answer(source, is_leaving_);
+  if (ask == Ask::take) return reply(is_taking_ ? take(question.subspan(sizeof(Heading))) : "");
+
+  leavers_[source] = sender;
+  waiting_.erase(source);
+  const bool do_all_leave =
+      std::ranges::all_of(members_, [this](Rank rank) { return leavers_[rank] != 0; });
+  if (!do_all_leave && ask == Ask::who_leaves) {
+    waiting_.emplace(source, std::move(reply));
     return;
   }
-  is_leaving_[source] = 1;
-  waiting_.insert(source);
-  forget_when_gone(source);
-  if (std::ranges::any_of(members_, [this](Rank rank) { return is_leaving_[rank] == 0; })) return;
-  for (const Rank rank : std::exchange(waiting_, {})) answer(rank, is_leaving_);
+  std::string marks;
+  for (const Mark mark : leavers_) append(marks, mark);
+  reply(marks);
+  if (!do_all_leave) return;
+  for (auto& [rank, held] : std::exchange(waiting_, {})) held(marks);
 }
 
-/// Its replacement is not leaving, and would never take the answer.
-void Heir::forget_when_gone(Rank leaver) {
-  auto forget = [self = shared_from_this(), leaver](const Completion& done) {
-    const std::scoped_lock lock(self->mutex_);
-    self->waiting_.erase(leaver);
-    if (done.error.code == ErrorCode::peer_lost) self->is_leaving_[leaver] = 0;
-  };
-  detail::receive(channel_, leaver, watch_tag, {}, std::move(forget), {}, {.is_inner = true});
-}
-
-Heir::Answer Heir::choose(const Message& list) {
-  Answer choices(list.bytes().size() / sizeof(Listed), refused);
-  for (std::size_t index = 0; is_taking_ && index < choices.size(); ++index) {
-    const auto image = wire::load<Listed>(list.bytes().subspan(index * sizeof(Listed)));
-    if (copies_->find(image.name)) {
-      choices[index] = members_.empty() ? refused : held;
-    } else if (copies_->take_room(image.bytes) && take(list.source(), image)) {
-      choices[index] = members_.empty() ? sheltered : wanted;
-    } else if (!std::exchange(has_warned_, true)) {
-      detail::log_warning(channel_,
+std::string Heir::take(std::span<const std::byte> pieces) {
+  std::string answer;
+  append(answer, kernel_);
+  while (pieces.size() >= sizeof(Piece)) {
+    const auto piece = wire::load<Piece>(pieces);
+    pieces = pieces.subspan(sizeof(Piece));
+    if (piece.size > pieces.size()) break;
+    const std::uint64_t has = copies_->take(piece, pieces.first(piece.size));
+    pieces = pieces.subspan(piece.size);
+    append(answer, has);
+    if (has == Copies::refused && piece.offset == 0 && !std::exchange(has_warned_, true)) {
+      detail::log_warning(node_,
                           "members are leaving before `finish`, and this rank has no room for more "
                           "of their copies of the checkpoint");
     }
   }
-  return choices;
-}
-
-bool Heir::take(Rank source, const Listed& image) {
-  // Unlike `new`, this does not have the control thread wait for memory.
-  void* data = nullptr;
-  if (::posix_memalign(&data, image_alignment, image.bytes) != 0) return false;
-  const std::span bytes(static_cast<std::byte*>(data), image.bytes);
-  auto keep = [self = shared_from_this(), name = image.name,
-               kept = Pinned(bytes, std::shared_ptr<void>(data, ::free))](const Completion& done) {
-    if (done.ok()) self->copies_->add(name, kept);
-    self->note_done();
-  };
-  const MutableBuffer buffer(bytes);
-  ++pending_;
-  detail::receive(channel_, source, image.name.key(), {&buffer, 1}, std::move(keep),
-                  {.exact_size = true}, {.is_inner = true});
-  return true;
-}
-
-void Heir::answer(Rank rank, Answer bytes) {
-  const auto kept = std::make_shared<Answer>(std::move(bytes));
-  const ConstBuffer buffer(*kept);
-  ++pending_;
-  detail::send(channel_, rank, answer_tag, {&buffer, 1},
-               [self = shared_from_this(), kept](const Completion&) { self->note_done(); }, {},
-               {.is_inner = true});
-}
-
-void Heir::note_done() {
-  const std::scoped_lock lock(mutex_);
-  if (--pending_ == 0) has_changed_.notify_all();
+  return answer;
 }
 
 }  // namespace landfall::checkpoint

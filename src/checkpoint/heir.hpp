@@ -1,71 +1,62 @@
 #pragma once
 
-#include <condition_variable>
 #include <memory>
 #include <mutex>
-#include <set>
+#include <string>
 #include <vector>
 
 #include "checkpoint/copies.hpp"
 
 namespace landfall::checkpoint {
 
-/// Answers the members that leave, and takes their images. It runs on the control thread, so they
+/// Answers the processes that leave, and takes their images. It runs on the control thread, so they
 /// wait for no worker and for no call of this process's program.
-class Heir : public std::enable_shared_from_this<Heir> {
+class Heir {
  public:
-  /// No view has it, so a member can also leave a view that has ended.
-  static constexpr ChannelId channel_id = first_view_channel;
+  using Reply = Function<void(std::string)>;
 
-  /// The sender is leaving. Once all members are, the answer has a byte for each rank: 1 if it is.
-  static constexpr Tag leaving_tag = 0;
-  /// The sender wants that answer now.
-  static constexpr Tag hurry_tag = 1;
-  /// A list of `Listed`. The answer has a `Choice` for each.
-  static constexpr Tag list_tag = 2;
-  static constexpr Tag answer_tag = 3;
-  /// Nothing is sent with it, so a receive ends when its source has gone.
-  static constexpr Tag watch_tag = 4;
-
-  struct Listed {
-    ImageName name;
-    std::uint64_t bytes = 0;
+  enum class Ask : std::uint32_t {
+    /// The sender is leaving. Once all members are, the answer has a `Mark` for each rank.
+    who_leaves,
+    /// The same, but it wants the answer now.
+    who_leaves_now,
+    /// Any number of `Piece`s follow, each with its bytes. The answer has this host's kernel, and
+    /// then what `Copies::take` says of each piece. It is empty if this process is leaving too.
+    take,
   };
-  /// An image that is `wanted` then comes with its key as the tag. So does one that is
-  /// `sheltered`, by a process that is no member yet and so could not hand it on.
-  enum Choice : std::uint8_t { refused, held, wanted, sheltered };
-  using Answer = std::vector<std::uint8_t>;
+  /// One more than the generation of a process that is leaving, or 0.
+  using Mark = std::uint32_t;
+  /// Each question begins with it.
+  struct Heading {
+    Ask ask;
+    Mark sender = 0;
+  };
 
-  explicit Heir(const Channel& node)
-      : channel_(node.channel(channel_id)), is_leaving_(node.size()) {}
+  Heir(const Channel& node, std::shared_ptr<Copies> copies)
+      : node_(node), copies_(std::move(copies)), leavers_(node.size()) {}
 
-  [[nodiscard]] const std::shared_ptr<Copies>& copies() const { return copies_; }
-
-  /// From the first call until the node closes, it answers.
-  void serve(std::span<const Rank> members);
-  /// Takes no more images, and waits for those that are on their way, and for its own answers.
+  void set_members(std::span<const Rank> members);
+  void answer(Rank source, std::span<const std::byte> question, Reply reply);
+  /// Once it has returned, no other process comes to count on this one.
   void stop_taking();
 
  private:
-  void handle(const Message& message);
-  void forget_when_gone(Rank leaver);
-  Answer choose(const Message& list);
-  bool take(Rank source, const Listed& image);
-  void answer(Rank rank, Answer bytes);
-  void note_done();
+  std::string take(std::span<const std::byte> pieces);
 
-  Channel channel_;
-  std::shared_ptr<Copies> copies_ = std::make_shared<Copies>();
-  /// A post on a node that has closed completes inside the call.
-  std::recursive_mutex mutex_;
-  std::condition_variable_any has_changed_;
+  Channel node_;
+  std::shared_ptr<Copies> copies_;
+  const std::uint64_t kernel_ = this_kernel();
+  std::mutex mutex_;
   std::vector<Rank> members_;
-  Answer is_leaving_;
-  std::set<Rank> waiting_;
-  std::size_t pending_ = 0;
-  bool is_serving_ = false;
+  std::vector<Mark> leavers_;
+  std::map<Rank, Reply> waiting_;
   bool is_taking_ = true;
   bool has_warned_ = false;
 };
+
+/// Adds the bytes of `value` to a question or an answer.
+inline std::string& append(std::string& text, const wire::Packed auto& value) {
+  return text.append(reinterpret_cast<const char*>(&value), sizeof value);
+}
 
 }  // namespace landfall::checkpoint

@@ -29,11 +29,11 @@ Value value_in(std::string_view note, std::string_view words) {
 }  // namespace
 
 Protocol::Protocol(const Channel& node, const Waiter& waiter, const CheckpointOptions& options,
-                   std::uint32_t run, const std::shared_ptr<Heir>& heir)
+                   std::uint32_t run)
     : waiter_(waiter),
       options_hash_(crc64(std::as_bytes(std::span(options.subject)), options.folder.empty())),
-      copies_(heir->copies()),
-      handover_(std::make_shared<Handover>(node, heir)) {
+      handover_(Handover::of(node)),
+      copies_(handover_->copies()) {
   if (!options.folder.empty()) folder_.emplace(node, waiter, options, run);
 }
 
@@ -119,7 +119,7 @@ std::vector<RestoredBlock> Protocol::locate_and_read(const std::vector<PartId>& 
 
 std::vector<RestoredBlock> Protocol::read(const std::vector<PartId>& parts) {
   if (last_.sequence == 0) return {};
-  if (!folder_) copies_->spread(*group_, last_, parts);
+  if (!folder_) spread(last_, parts);
   std::vector<RestoredBlock> blocks;
   group_->together([&] {
     if (const auto beyond = std::ranges::lower_bound(parts, last_.parts); beyond != parts.end()) {
@@ -138,6 +138,10 @@ std::vector<RestoredBlock> Protocol::read(const std::vector<PartId>& parts) {
     }
   });
   return blocks;
+}
+
+void Protocol::spread(const Label& label, std::span<const PartId> wanted) {
+  copies_->spread(*group_, label, wanted, [&] { handover_->pass_on_if_leaving(label); });
 }
 
 /// A program that has never seen a part cannot have meant to give it up.
@@ -188,7 +192,7 @@ void Protocol::save_in_memory(const Plan& plan) {
                               [this] { waiter_.require_view(); }));
     }
   });
-  copies_->spread(*group_, plan.label, {});
+  spread(plan.label, {});
   written_ = plan.label;
   commit_written();
 }

@@ -17,9 +17,9 @@ class Protocol {
  public:
   /// `run` is random, and the same in all processes of this run.
   Protocol(const Channel& node, const Waiter& waiter, const CheckpointOptions& options,
-           std::uint32_t run, const std::shared_ptr<Heir>& heir);
+           std::uint32_t run);
   Protocol(const Protocol&) = delete;
-  /// The heir outlives it, but its images need not. Before a `restore`, they may be another's.
+  /// The handover outlives it, but its images need not. Before a `restore`, they may be another's.
   ~Protocol() {
     if (has_served_) handover_->finish();
   }
@@ -33,8 +33,6 @@ class Protocol {
     return !folder_ && stage_ != Stage::finished && (last_.sequence > 0 || written_);
   }
   [[nodiscard]] const Copies& copies() const { return *copies_; }
-  /// Any thread may use it.
-  [[nodiscard]] const std::shared_ptr<Handover>& handover() const { return handover_; }
 
  private:
   /// From `closing` on all members have called `finish`, and from `removing` on the log says so.
@@ -44,6 +42,7 @@ class Protocol {
   void locate();
   std::vector<RestoredBlock> locate_and_read(const std::vector<PartId>& parts);
   std::vector<RestoredBlock> read(const std::vector<PartId>& parts);
+  void spread(const Label& label, std::span<const PartId> wanted);
   void require_empty(std::vector<PartId> dropped);
   void save_in_folder(Plan plan);
   void save_in_memory(const Plan& plan);
@@ -56,8 +55,8 @@ class Protocol {
   Waiter waiter_;
   std::uint64_t options_hash_;
   std::optional<SharedFolder> folder_;
-  const std::shared_ptr<Copies> copies_;
   const std::shared_ptr<Handover> handover_;
+  const std::shared_ptr<Copies> copies_;
   std::optional<Group> group_;
   Parts parts_;
   bool has_served_ = false;

@@ -217,26 +217,29 @@ Core::~Core() {
 
 void Core::close() {
   const auto alive = shared_from_this();
+  const Clock::time_point began = Clock::now();
   prepare_to_leave();
   views.stop();
   if (!closing_.exchange(true)) {
-    loop.post(close_request_,
-              [](Operation& request) { request.engine->sessions().begin_closing(); });
+    close_request_.size = (Clock::now() - began).count();
+    loop.post(close_request_, [](Operation& request) {
+      request.engine->sessions().begin_closing(Clock::duration(request.size));
+    });
   }
   // A ready queue that runs callbacks inside `push` gets here on the control thread.
   if (loop.is_own_thread()) return;
   std::call_once(joined_, [this] { thread_.join(); });
 }
 
-void Core::before_leaving(Function<void(bool)> work) {
+void Core::before_leaving(Function<void()> work) {
   const std::lock_guard lock(leaving_mutex_);
   before_leaving_ = std::move(work);
 }
 
-void Core::prepare_to_leave(bool is_final) {
+void Core::prepare_to_leave() {
   if (loop.is_own_thread()) return;
   const std::lock_guard lock(leaving_mutex_);
-  if (before_leaving_) before_leaving_(is_final);
+  if (before_leaving_) before_leaving_();
 }
 
 void Core::note_alarms() {

@@ -34,9 +34,9 @@ class Core : public std::enable_shared_from_this<Core> {
   /// It allocates nothing, since a node may be destroyed by the unwinding from a std::bad_alloc.
   void close();
   /// `work` may block and use the node. It may be run more than once, and must not throw.
-  void before_leaving(Function<void(bool is_final)> work);
+  void before_leaving(Function<void()> work);
   /// Runs that work, as `close` does first. The control thread cannot wait for it, and skips it.
-  void prepare_to_leave(bool is_final = true);
+  void prepare_to_leave();
   /// Once it has closed, adds the collectives that are bound to fail to the unheard failures.
   void note_alarms();
   /// Ends the process if a send has failed and the program has not been told.
@@ -76,19 +76,19 @@ class Core : public std::enable_shared_from_this<Core> {
   const std::shared_ptr<HandlerGate> handler_gate = std::make_shared<HandlerGate>();
   ViewAgent views;
   net::ControlLoop loop;
-  std::weak_ptr<void> early_heir;  ///< Set by `shelter_copies`.
+  std::weak_ptr<void> handover;  ///< Of the copies of checkpoints.
 
  private:
   std::mutex members_mutex_;
   Sources members_ = Sources::any();
   std::mutex leaving_mutex_;
-  Function<void(bool)> before_leaving_;
+  Function<void()> before_leaving_;
   Refusals refusals_{loop};
   Observers observers_{loop, views};
   os::Thread thread_;
   std::once_flag joined_;
   std::atomic<bool> closing_ = false;
-  protocol::Operation close_request_;
+  protocol::Operation close_request_;  ///< Its `size` is the time that `close` has taken so far.
 };
 
 /// For a replacement that has just joined. Members that leave can hand it their copies of a

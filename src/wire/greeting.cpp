@@ -14,8 +14,12 @@ std::uint32_t checksum_of(const Challenge& challenge) {
   return checksum(bytes_of(challenge).first(offsetof(Challenge, checksum)));
 }
 
+bool is_for_observers(Purpose purpose) {
+  return purpose == Purpose::status || purpose == Purpose::roster;
+}
+
 bool is_observers(const Greeting& greeting) {
-  return greeting.purpose >= Purpose::status && greeting.is_answer == 0;
+  return is_for_observers(greeting.purpose) && greeting.is_answer == 0;
 }
 
 /// Keyed BLAKE2b of the greeting, with the nonce and the job's id standing where the signature
@@ -23,7 +27,7 @@ bool is_observers(const Greeting& greeting) {
 auto signature_of(Greeting greeting, const Secret& secret, const Nonce& nonce) {
   greeting.signature = {};
   std::memcpy(greeting.signature.data(), nonce.data(), nonce.size());
-  if (greeting.purpose < Purpose::status) {
+  if (!is_for_observers(greeting.purpose)) {
     std::memcpy(&greeting.signature[nonce.size()], secret.job.data(), secret.job.size());
   }
   decltype(greeting.signature) signature{};

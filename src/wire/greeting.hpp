@@ -59,6 +59,8 @@ enum class Purpose : std::uint8_t {
   // These come from observers, who need the key. `target_life` names the job, or is 0 for any.
   status,  ///< `accepted` brings a report in JSON.
   roster,  ///< Answered as `join` is.
+  /// From a member again: a question about copies of a checkpoint, whose number is `session`.
+  handover,
 };
 
 constexpr bool is_about_routes(Purpose purpose) {

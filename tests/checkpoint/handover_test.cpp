@@ -2,6 +2,8 @@
 #include <future>
 #include <thread>
 
+#include "checkpoint/copies.hpp"
+#include "os/cgroups.hpp"
 #include "tests/checkpoint/job.hpp"
 
 namespace landfall::test::saving {
@@ -56,6 +58,20 @@ TEST(AReplacement, TakesCopiesBeforeItHasCheckpoints) {
   job.nodes.destroy(0);
   job.members.try_emplace(1, job.nodes[1], CheckpointOptions());
   job.expect_to_resume_from(10);
+}
+
+TEST(Copies, AnImageFromTwoLeaversTakesRoomOnce) {
+  checkpoint::Copies copies;
+  copies.measure_room();
+  const Bytes bytes = pattern(100);
+  // A tenth of the room. Its pages are never touched.
+  const checkpoint::Piece large{{1, 0}, os::free_memory_bytes() / 40};
+  for (int leaver = 0; leaver < 100; ++leaver) ASSERT_EQ(copies.take(large, bytes), bytes.size());
+
+  EXPECT_EQ(copies.take({{1, 1}, 100, 0}, std::span(bytes).first(60)), 60);
+  EXPECT_EQ(copies.take({{1, 1}, 100, 0}, std::span(bytes).first(30)), 60);
+  EXPECT_EQ(copies.take({{1, 1}, 100, 30}, std::span(bytes).subspan(30)), 100);
+  EXPECT_TRUE(std::ranges::equal(copies.find({1, 1}), bytes));
 }
 
 TEST_F(Leaving, NoWorkerIsNeeded) {

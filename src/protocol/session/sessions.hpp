@@ -67,7 +67,19 @@ class Sessions final : public Connector::Client {
   void handle_leave(Peer& peer, const wire::Frame& frame);
   void handle_departure(Peer& peer);
 
-  void begin_closing();
+  /// Takes the calls of processes that hand over copies of a checkpoint with no session.
+  struct Handovers {
+    /// The answer to that rank's question of that number, if it has one.
+    std::function<std::optional<std::string>(Rank, std::uint64_t)> find;
+    std::function<void(Rank, std::uint64_t, std::string_view question)> take;
+  };
+  /// They are kept until the node begins to close.
+  void serve_handovers(Handovers handovers) {
+    if (!is_closing()) handovers_ = std::move(handovers);
+  }
+
+  /// `close` has taken `time_spent` already, which counts towards its limit.
+  void begin_closing(Duration time_spent = {});
   /// The process is exiting. From now on nothing is received, confirmed or queued, and no send
   /// reads the program's memory. Unless it `closes`, the peers then see a crash.
   void begin_exit(bool closes);
@@ -92,6 +104,7 @@ class Sessions final : public Connector::Client {
   wire::Verdict judge(const wire::Greeting& greeting, wire::Greeting& answer);
   wire::Verdict judge_fence(const wire::Greeting& greeting);
   wire::Verdict judge_session(Peer& peer, const wire::Greeting& greeting, wire::Greeting& answer);
+  wire::Letter answer_handover(const wire::Greeting& greeting, wire::Greeting answer);
   std::string members();
   std::vector<wire::Standing> standings();
   /// True if the connection may be used.
@@ -122,6 +135,7 @@ class Sessions final : public Connector::Client {
   TileTroubles tile_troubles_;
   std::shared_ptr<const PeerEventHandler> handler_;
   std::array<Rank, 4> counts_{};  ///< Of each state but `live`.
+  Handovers handovers_;
   CauseRef end_cause_;
   Time closing_since_ = never;
   std::string shortage_;  ///< Why a connection could last not be opened or accepted.

@@ -70,6 +70,7 @@ wire::Letter Sessions::answer(const wire::Greeting& greeting) {
       return {answer, context_.host.answer_observer(question)};
     return {answer, context_.host.status_report(context_.reporter.snapshot())};
   }
+  if (greeting.purpose == Purpose::handover) return answer_handover(greeting, answer);
   answer.verdict = judge(greeting, answer);
   if (answer.verdict == Verdict::running) return {answer, members()};
   if (answer.verdict == Verdict::lost) {
@@ -87,6 +88,23 @@ wire::Letter Sessions::answer(const wire::Greeting& greeting) {
   wire::Letter letter{answer};
   letter.enclose(standings());
   return letter;
+}
+
+/// It changes no session, so the program notices nothing.
+wire::Letter Sessions::answer_handover(const wire::Greeting& greeting, wire::Greeting answer) {
+  const wire::Member& sender = greeting.sender;
+  if (end_cause_ || greeting.target_life != context_.self().member.life ||
+      sender.rank >= context_.size()) {
+    answer.verdict = Verdict::wrong_peer;
+  } else if (context_.peer(sender.rank).member.supersedes(sender)) {
+    answer.verdict = Verdict::replaced;
+  } else if (!handovers_.find) {
+    answer.verdict = Verdict::not_yet;
+  } else if (std::optional<std::string> found = handovers_.find(sender.rank, greeting.session)) {
+    answer.verdict = Verdict::running;
+    return {answer, std::move(*found)};
+  }
+  return {answer};
 }
 
 std::string Sessions::members() {
@@ -193,6 +211,8 @@ void Sessions::handle_greeted(Greeted greeted) {
       if (vacancy.is_vacancy() && vacancy.rank < context_.size()) learn(vacancy);
     }
   }
+  if (purpose == Purpose::handover && handovers_.take && !greeted.report.empty())
+    handovers_.take(greeted.theirs.sender.rank, greeted.theirs.session, greeted.report);
   if (purpose > Purpose::bulk) return;
   Peer& peer = context_.peer(greeted.mine.target_rank);
   watchlist_.attend(peer.rank());

@@ -249,13 +249,20 @@ void Sessions::begin_exit(bool closes) {
   messaging_.fail_local_operations(end_cause_);
 }
 
-void Sessions::begin_closing() {
+void Sessions::begin_closing(Duration time_spent) {
   if (is_closing()) return;
   messaging_.settle_receives();
   links_.mark_all_dirty();
   closing_since_ = context_.now();
+  // If the limit has been missed anyway, haste would gain nothing.
+  if (const Duration most = 64 * context_.config.tick(); time_spent > 0s && time_spent < most) {
+    // The end is noticed only at a tick. The threads then stop, and a handover's images are freed.
+    const Duration pace = context_.config.pace();
+    closing_since_ -= std::min(time_spent + std::clamp(time_spent, 2 * pace, 5 * pace), most);
+  }
   // It may hold a channel, and through it this engine. Its destructor belongs on a worker.
   if (handler_) context_.ledger.add_job([handler = std::move(handler_)] {});
+  handovers_ = {};
   if (!end_cause_) end_cause_ = make_cause(ErrorCode::closed);
   for (Peer& peer : context_.peers) {
     if (peer.state == PeerState::readmitting) lose(peer, "this node is closing");

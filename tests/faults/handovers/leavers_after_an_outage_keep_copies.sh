@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K1: a model-made test. The network is out for 9 s (control: not at all) while four ranks compute.
 # After it has healed, ranks 1 and 3 close, and the others ask for the next view. Nobody crashes.
-# Known issue: is lost, with both ranks
 source "$(dirname "$0")/../saves/lib.sh"
 build leavers
 start log -n 4 -- ./leavers stay

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K1: a model-made test. Rank 1 closes, fails and is restarted (control: it is killed instead). Rank 0 closes once both
 # have the next view, before its `restore`. It must hand its copies to the replacement.
-# Known issue: the checkpoint of step 1 is lost
 source "$(dirname "$0")/../saves/lib.sh"
 build ../handovers/leavers
 # shellcheck disable=SC2016  # Each rank's shell expands it.

@@ -1,0 +1,33 @@
+# One rule for leaving with copies
+
+The handover of checkpoints in memory had grown a case at a time, and each model-made test found
+another hole. Nearly all had one cause: it reasoned about the *ranks of a view*, while copies are held
+by *processes*, which come and go between views.
+
+**The rule.** From the moment that a process begins to leave, nobody counts on one of its images until
+it has given that image to processes that stay, on two hosts. Only a process's own answer shows that
+it stays. [The design](../docs/design/checkpoints.md#leaving-before-finish) has the steps.
+
+**What went.** The choice `sheltered`, the receive that watched each leaver, `give_up`, the final and
+the provisional leave, the second round, the list of what had been offered, and the heir's wait for
+images on their way. What came is the call with no session, and pieces in place of whole images. So
+the code is longer than before.
+
+| To reach a process with no session | Result |
+|---|---|
+| The leaver readmits it | [Failed](patches/leaver-readmits.patch): a session needs both ends |
+| The other end readmits a leaver by itself | Not built. The program's own messages would flow again after a gap of which it has not heard |
+| The leaver waits for the next view | Not built. `close` would wait for the others' programs |
+| Calls only | Not built. They know cards and one relay, but no call back or chain, so some healthy jobs would lose |
+| The session while it lasts, and else calls | Shipped. Both carry the same questions |
+
+**The test.** `ARandomHistory` runs real nodes through random closes, exits, kills of a host, restarts,
+outages, views, saves and restores. The code before this rule fails 3 of its 12 histories.
+
+It also showed a wait that is no loss. A replacement whose only informant closes before it has heard of
+the old revocations holds its deliveries back for 7.7 s.
+
+**Cost.** A healthy job pays one lock in each save. A leaver's images are copied once more at each end,
+at most 2 MiB in one step of the heir's control thread, and each piece takes a round trip. A leaver
+that lacks a second host now waits up to `peer_timeout` for a lost rank that is not retired, where it
+used to go at once.

@@ -1,0 +1,249 @@
+#include "checkpoint/bequest.hpp"
+
+#include <algorithm>
+
+namespace landfall::checkpoint {
+namespace {
+
+using namespace std::chrono_literals;
+using Answer = std::optional<std::string>;
+
+/// Each question is one step for the heir's control thread.
+constexpr std::size_t most_pieces = 1024;
+constexpr std::size_t most_bytes = 2 << 20;
+constexpr std::size_t fewest_bytes = 4 << 10;
+/// In place of a number of bytes.
+constexpr std::uint64_t unknown = Copies::refused - 1;
+
+std::string heading(Heir::Ask ask, const wire::Member& sender) {
+  std::string question;
+  return append(question, Heir::Heading{ask, sender.generation + 1});
+}
+
+template <typename T>
+std::vector<T> values_in(Answer answer) {
+  return wire::Letter{{}, std::move(answer).value_or("")}.enclosed<T>();
+}
+
+}  // namespace
+
+Bequest::Bequest(Courier::Trip& trip, const Images& images, Rank first,
+                 std::vector<std::uint64_t> kernels)
+    : trip_(trip), first_(first), kernels_(std::move(kernels)), known_lives_{trip.self().life} {
+  for (const auto& [name, image] : images) items_.push_back({name, image});
+}
+
+bool Bequest::run() {
+  using enum Candidate::State;
+  find_candidates();
+  // If these are stopped, their time runs from now.
+  if (!items_.empty()) greet(2);
+  ask_who_leaves();
+
+  std::size_t width = 2;
+  const Clock::duration began_at = trip_.age();
+  Clock::duration widened_at = began_at;
+  while (!std::ranges::all_of(items_, [this](Item& item) { return is_safe(item); })) {
+    find_candidates();
+    give_up_on_the_silent();
+    if (keep_sending()) {
+      widened_at = trip_.age();
+    } else {
+      // However many are silent, they are waited for together.
+      if (trip_.age() - widened_at >= trip_.timeout() / 30) {
+        width = std::min(2 * count(greeted) + 2, candidates_.size());
+        widened_at = trip_.age();
+      }
+      greet(width);
+      if (count(greeted) + count(receiving) == 0) break;
+    }
+    // One that may be the only hope gets the whole time, even if that makes `close` late.
+    const bool must_try = count(receiving) > 0 && trip_.age() - began_at < trip_.timeout();
+    if (trip_.age() - progress_at_ >= trip_.timeout() && !(must_try && has_last_copies()))
+      return !has_last_copies();
+    trip_.wait();
+  }
+  return !has_missed_any_ || trip_.processes().empty() || !has_last_copies();
+}
+
+bool Bequest::has_last_copies() const {
+  return std::ranges::any_of(items_, [](const Item& item) { return item.holders.empty(); });
+}
+
+/// In a job that ends without `finish`, this saves every process from calling every other. The
+/// lowest rank knows, since all tell it. To wait longer than the images would travel gains nothing.
+void Bequest::ask_who_leaves() {
+  Clock::duration patience = trip_.processes().size() * 5ms;
+  for (const Item& item : items_) patience += 10us + item.image.size() * 10ns;
+  patience = std::min<Clock::duration>({patience, 2s, trip_.timeout() / 3});
+  const Clock::duration limit = patience + std::min<Clock::duration>(1s, trip_.timeout() / 6);
+
+  std::vector<Heir::Mark> marks;
+  for (Rank rank = 0; marks.size() != kernels_.size(); ++rank) {
+    if (rank == kernels_.size() || trip_.age() >= limit) return;
+    const auto found = trip_.processes().find(rank);
+    if (found == trip_.processes().end()) continue;
+    const Process lowest = found->second;
+    if (lowest.session == 0 || lowest.is_suspected) continue;
+
+    const auto answer = std::make_shared<std::optional<Answer>>();
+    for (const auto& [ask, until] : {std::pair(Heir::Ask::who_leaves, patience),
+                                     std::pair(Heir::Ask::who_leaves_now, limit)}) {
+      if (*answer) break;
+      trip_.ask(lowest, heading(ask, trip_.self()), [answer](Answer given) {
+        if (!*answer) answer->emplace(std::move(given));
+      });
+      while (!*answer && trip_.age() < until) trip_.wait();
+    }
+    marks = values_in<Heir::Mark>(answer->value_or(std::nullopt));
+  }
+  for (Candidate& candidate : candidates_) {
+    if (marks[candidate.member.rank] == candidate.member.generation + 1) rule_out(candidate);
+  }
+}
+
+/// A replacement may join at any moment, and need not be a member of any view. The hosts take
+/// turns, so that a faulty one does not use up the time.
+void Bequest::find_candidates() {
+  std::map<bootstrap::Address, std::size_t> counts;
+  std::multimap<std::size_t, wire::Member> by_turn;
+  for (const bool has_wrapped : {false, true}) {
+    for (const auto& [rank, process] : trip_.processes()) {
+      if ((rank < first_) == has_wrapped && known_lives_.insert(process.member.life).second)
+        by_turn.emplace(counts[process.member.endpoint.address]++, process.member);
+    }
+  }
+  for (const auto& [turn, member] : by_turn) {
+    candidates_.push_back({member, kernels_[member.rank]});
+    hosts_.reset();
+  }
+}
+
+const Bequest::Process* Bequest::process_of(const Candidate& candidate) const {
+  const auto found = trip_.processes().find(candidate.member.rank);
+  const bool is_there =
+      found != trip_.processes().end() && found->second.member.life == candidate.member.life;
+  return is_there ? &found->second : nullptr;
+}
+
+std::size_t Bequest::count(Candidate::State state) const {
+  return std::ranges::count(candidates_, state, &Candidate::state);
+}
+
+/// What it has taken no longer counts, since it may have crashed.
+void Bequest::rule_out(Candidate& candidate) {
+  candidate.state = Candidate::State::out;
+  hosts_.reset();
+  if (candidate.has.empty()) return;
+  for (Item& item : items_) {
+    if (std::erase(item.holders, &candidate) > 0) item.is_safe = false;
+  }
+}
+
+/// Those that were greeted in good time share one deadline, so that `close` keeps its own.
+void Bequest::give_up_on_the_silent() {
+  for (Candidate& candidate : candidates_) {
+    const bool was_late = candidate.asked_at > trip_.timeout() * 5 / 6;
+    const Clock::duration deadline = trip_.timeout() + (was_late ? candidate.asked_at : 0s);
+    if (candidate.state != Candidate::State::greeted || trip_.age() < deadline) continue;
+    has_missed_any_ = true;
+    rule_out(candidate);
+  }
+}
+
+bool Bequest::are_apart(const Candidate& one, const Candidate& other) {
+  if (!hosts_) {
+    std::vector<Site> sites;
+    for (Candidate& candidate : candidates_) {
+      if (candidate.state == Candidate::State::out) continue;
+      candidate.seat = sites.size();
+      sites.push_back({candidate.kernel, crc64(wire::bytes_of(candidate.member.endpoint.address))});
+    }
+    hosts_.emplace(sites);
+  }
+  return hosts_->are_apart(one.seat, other.seat);
+}
+
+bool Bequest::is_safe(Item& item) {
+  return item.is_safe = item.is_safe || std::ranges::any_of(item.holders, [&](const auto* holder) {
+                          return are_apart(*item.holders.front(), *holder);
+                        });
+}
+
+void Bequest::greet(std::size_t most_at_once) {
+  std::size_t open = count(Candidate::State::greeted);
+  for (Candidate& candidate : candidates_) {
+    if (open >= most_at_once) return;
+    if (candidate.state != Candidate::State::unasked) continue;
+    ask(candidate, heading(Heir::Ask::take, trip_.self()), {});
+    if (candidate.state == Candidate::State::greeted) ++open;
+  }
+}
+
+/// One candidate gets pieces at a time, unless it has gone quiet. False if another is needed.
+bool Bequest::keep_sending() {
+  const Clock::duration patience = trip_.timeout() / 10;
+  const auto is_prompt = [&](const Candidate& each) {
+    return each.state == Candidate::State::receiving &&
+           trip_.age() - each.asked_at < 2 * each.round_trip + patience;
+  };
+  return std::ranges::any_of(candidates_, is_prompt) ||
+         std::ranges::any_of(candidates_, [this](Candidate& each) {
+           return each.state == Candidate::State::willing && send_next_pieces(each);
+         });
+}
+
+/// An image's first piece is empty, and finds out how much the candidate has.
+bool Bequest::send_next_pieces(Candidate& candidate) {
+  std::string question = heading(Heir::Ask::take, trip_.self());
+  std::vector<std::size_t> sent;
+  for (std::size_t index = 0; index < items_.size(); ++index) {
+    if (sent.size() == most_pieces || question.size() >= candidate.question_bytes) break;
+    Item& item = items_[index];
+    const std::uint64_t has = candidate.has[index];
+    if ((has >= item.image.size() && has != unknown) || is_safe(item)) continue;
+    if (!item.holders.empty() && !are_apart(*item.holders.front(), candidate)) continue;
+    Piece piece{item.name, item.image.size()};
+    if (has != unknown) {
+      piece.offset = has;
+      piece.size = std::min(item.image.size() - has, candidate.question_bytes - question.size());
+    }
+    append(question, piece).append(item.image.as<char>().data() + piece.offset, piece.size);
+    sent.push_back(index);
+  }
+  if (sent.empty()) return false;
+  ask(candidate, std::move(question), std::move(sent));
+  return true;
+}
+
+void Bequest::ask(Candidate& candidate, std::string question, std::vector<std::size_t> items) {
+  const Process* const process = process_of(candidate);
+  if (process == nullptr) return rule_out(candidate);
+  candidate.state = items.empty() ? Candidate::State::greeted : Candidate::State::receiving;
+  candidate.asked_at = trip_.age();
+  auto take_answer = [this, &candidate, items = std::move(items)](Answer answer) {
+    if (candidate.state == Candidate::State::out) return;
+    if (!answer && process_of(candidate) != nullptr) has_missed_any_ = true;
+    const auto values = values_in<std::uint64_t>(std::move(answer));
+    if (values.size() != items.size() + 1) return rule_out(candidate);
+    if (std::exchange(candidate.kernel, values.front()) != values.front()) hosts_.reset();
+    candidate.state = Candidate::State::willing;
+    candidate.has.resize(items_.size(), unknown);
+    for (std::size_t place = 0; place < items.size(); ++place) {
+      Item& item = items_[items[place]];
+      const std::uint64_t has = candidate.has[items[place]] = values[place + 1];
+      if (has != 0 && has != Copies::refused) progress_at_ = trip_.age();
+      if (has == item.image.size()) item.holders.push_back(&candidate);
+    }
+    // A slow link must not look like a silent one.
+    const Clock::duration took = trip_.age() - candidate.asked_at;
+    if (items.empty()) candidate.round_trip = std::min(took, trip_.timeout() / 6);
+    const bool was_quick = took < candidate.round_trip + trip_.timeout() / 30;
+    const bool was_slow = took > 2 * candidate.round_trip + trip_.timeout() / 12;
+    if (was_quick) candidate.question_bytes = std::min(2 * candidate.question_bytes, most_bytes);
+    if (was_slow) candidate.question_bytes = std::max(candidate.question_bytes / 2, fewest_bytes);
+  };
+  trip_.ask(*process, std::move(question), std::move(take_answer));
+}
+
+}  // namespace landfall::checkpoint

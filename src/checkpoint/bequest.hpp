@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "checkpoint/courier.hpp"
+#include "checkpoint/heir.hpp"
+
+namespace landfall::checkpoint {
+
+/// Gives images to processes that stay, until each image is on two of their hosts or nobody is left
+/// to ask. Only a process's own answer counts. All else that is known of it just saves questions.
+class Bequest {
+ public:
+  /// It begins with the rank `first`. `kernels` has those of the ranks as they were last seen.
+  Bequest(Courier::Trip& trip, const Images& images, Rank first,
+          std::vector<std::uint64_t> kernels);
+
+  /// Blocks. False if some image has found no taker, and a process that may stay was out of reach.
+  bool run();
+
+ private:
+  using Process = Courier::Trip::Process;
+
+  struct Candidate {
+    enum class State : std::uint8_t { unasked, greeted, willing, receiving, out };
+
+    wire::Member member;
+    std::uint64_t kernel;
+    State state = State::unasked;
+    Clock::duration asked_at{};
+    Clock::duration round_trip{};  ///< Of its greeting.
+    std::size_t question_bytes = 16 << 10;
+    Seat seat = 0;                     ///< In `hosts_`.
+    std::vector<std::uint64_t> has{};  ///< How many bytes of each image, once it is willing.
+  };
+  struct Item {
+    ImageName name;
+    Pinned image;
+    std::vector<const Candidate*> holders{};
+    bool is_safe = false;
+  };
+
+  void ask_who_leaves();
+  void find_candidates();
+  [[nodiscard]] const Process* process_of(const Candidate& candidate) const;
+  [[nodiscard]] std::size_t count(Candidate::State state) const;
+  [[nodiscard]] bool has_last_copies() const;
+  void rule_out(Candidate& candidate);
+  void give_up_on_the_silent();
+  bool are_apart(const Candidate& one, const Candidate& other);
+  bool is_safe(Item& item);
+  void greet(std::size_t most_at_once);
+  bool keep_sending();
+  bool send_next_pieces(Candidate& candidate);
+  void ask(Candidate& candidate, std::string question, std::vector<std::size_t> items);
+
+  Courier::Trip& trip_;
+  Rank first_;
+  std::vector<std::uint64_t> kernels_;
+  std::vector<Item> items_;
+  std::deque<Candidate> candidates_;
+  std::set<std::uint64_t> known_lives_;
+  std::optional<Hosts> hosts_;     ///< Of the candidates that may stay. It is made when needed.
+  Clock::duration progress_at_{};  ///< When a candidate last had more of an image.
+  bool has_missed_any_ = false;
+};
+
+}  // namespace landfall::checkpoint
