@@ -54,15 +54,17 @@ int main() try {
   ThreadPool pool;
   const Node node = Node::join(Options::from_environment(), pool);
   Checkpoints checkpoints(node);
-  for (;;) {
+  for (int tries = 0;;) {
     const auto [error, view] =
         block_on<NextView>([&](auto then) { node.next_view(std::move(then)); });
+    if (error.code == ErrorCode::no_keeper && tries-- > 0) continue;
     if (error) throw Exception(error.code, error.message);
+    tries = 10;  // They outlast a minute's outage of the network or the keeper.
     try {
       work(view, checkpoints);
       return 0;
     } catch (const Exception& failure) {
-      if (!calls_for_next_view(failure.code())) throw;
+      if (!calls_for_next_view(failure.code()) && failure.code() != ErrorCode::no_keeper) throw;
     }
   }
 } catch (const std::exception& failure) {

@@ -100,14 +100,18 @@ void invert(const Settings& settings) {
   landfall::onetbb::ArenaQueue queue(arena);
   const auto node = landfall::Node::join(landfall::Options::from_environment(), queue);
   landfall::Checkpoints checkpoints(node, {settings.folder, "tomography"});
-  for (;;) {
+  for (int tries = 0;;) {
     const auto [error, view] =
         landfall::block_on<landfall::NextView>([&](auto then) { node.next_view(std::move(then)); });
+    if (error.code == landfall::ErrorCode::no_keeper && tries-- > 0) continue;
     if (error) throw landfall::Exception(error.code, error.message);
+    tries = 10;  // They outlast a minute's outage of the network or the keeper.
     try {
       return attempt(settings, node, view, checkpoints, arena);
     } catch (const landfall::Exception& failure) {
-      if (!landfall::calls_for_next_view(failure.code())) throw;
+      if (!landfall::calls_for_next_view(failure.code()) &&
+          failure.code() != landfall::ErrorCode::no_keeper)
+        throw;
       say(fmt::format("interrupted: {}", failure.what()));
     }
   }

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of running.md: "An outage of up to 26 s therefore ends no rank". A job runs the recovery loop of
 # checkpoints.md, with checkpoints in memory, and the switch is out for 20 s. No process is killed. CONTROL: for 10 s.
-# Known issue: ended with no_keeper
 source "$(dirname "$0")/../user/lib.sh"
 on_hosts <<'END'
 make_hosts()

@@ -360,11 +360,16 @@ int main(void) {
       .struct_size = sizeof where, .folder = getenv("WAVE_FOLDER"), .subject = "wave"};
   MUST(landfall_checkpoints_create(landfall_node_channel(node), &where, &checkpoints));
   landfall_code code;
+  int tries = 0;
   do {
-    group g;
-    begin(&g);
-    MUST(landfall_next_view(node, viewed, in(&g)));
-    if ((code = await(&g, "next_view"))) break;
+    do {
+      group g;
+      begin(&g);
+      MUST(landfall_next_view(node, viewed, in(&g)));
+      code = await(&g, "next_view");
+    } while (code == landfall_no_keeper && tries-- > 0);
+    if (code) break;
+    tries = 10;
     char text[400] = "";
     for (size_t i = 0; i < landfall_view_size(next) && i < 20; i++) {
       landfall_rank m = landfall_view_members(next)[i];
@@ -375,7 +380,7 @@ int main(void) {
     report("view");
     code = work(next, checkpoints);
     landfall_view_free(next);
-  } while (code && landfall_calls_for_next_view(code));
+  } while (landfall_calls_for_next_view(code) || code == landfall_no_keeper);
   usleep(setting("WAVE_LINGER_US", 0));
   landfall_checkpoints_free(checkpoints);
   if (landfall_close(node)) say("BUG close: %s", landfall_last_error());
