@@ -13,13 +13,11 @@ And a job's first sure keeper needs most of the founders.
 and the model's `NO_WITNESS` and `FEW_FOUNDERS`.
 
 **Wrong guesses.** The witness alone seemed enough, but it may be a rank that was retired and has not heard.
-Asking all ranks would make two replacements wait for each other.
+Asking all ranks would make two replacements wait for each other. And at first a founder that was restarted on its
+own host still counted. It may have committed before it died, as `RESTART=1` in the second script shows.
 
 **Cost.** One call more for a restart without a keeper. `retire` fails there if it reaches no rank. A late keeper
-needs the operator if most founders were retired or moved before it came.
+needs the operator if most founders were retired or replaced before it came.
 
-A founder that was restarted on its own host still counts, or one crash would stall a job of two. So one form
-is left. A rank is retired behind a cut before any keeper starts, and never hears of it. The others commit, all
-die, and are restarted on their hosts beside that rank, on a copy from before its retirement. Nothing that is
-left then differs from a job whose ranks died at the cut. The model also assumes that a witness does not go back to
+The model also assumes that a witness does not go back to
 an earlier copy of the folder, follow a keeper there, and then return.

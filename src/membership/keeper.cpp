@@ -35,9 +35,8 @@ Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSet
     : launch_(std::move(launch)),
       is_launchers_(settings.is_launchers),
       retires_the_crashed_(settings.looks_for_crashes),
-      folder_(uses_folder(launch_) ? std::make_shared<KeptFolder>(launch_.job_dir, storage)
-                                   : nullptr),
-      desk_(folder_ ? folder_ : std::move(storage), bootstrap::random_value<std::uint64_t>() | 1,
+      folder_(std::dynamic_pointer_cast<KeptFolder>(storage)),
+      desk_(std::move(storage), bootstrap::random_value<std::uint64_t>() | 1,
             {settings.replacement_time, settings.is_launchers, settings.min_ranks,
              std::bind_front(&bootstrap::Interfaces::owns, bootstrap::Interfaces())}) {
   if (retires_the_crashed_ || !is_launchers_) lifelines_.emplace();

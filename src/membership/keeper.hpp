@@ -35,7 +35,7 @@ struct KeeperSettings {
 class Keeper {
  public:
   /// `launch` gives the job folder, or else the secret file and the id. It listens at once,
-  /// at the address of `launch.interface` or else at all.
+  /// at the address of `launch.interface` or else at all. `storage` is from `storage_for_keeper`.
   Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSettings& settings = {});
 
   /// The value of LANDFALL_KEEPER that leads here.

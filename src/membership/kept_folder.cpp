@@ -9,10 +9,13 @@ using namespace std::chrono_literals;
 std::vector<Entry> KeptFolder::read(std::uint64_t from) {
   if (from < length_) return memory_->read(from);
   std::vector<Entry> entries = files_->read(from);
-  if (from == length_) {
-    for (const Entry& entry : entries) memory_->offer(length_++, entry);
+  if (from > length_) return entries;
+  for (std::uint64_t index = from; const Entry& entry : entries) {
+    memory_->offer(index, entry);
+    std::uint64_t length = index++;
+    length_.compare_exchange_strong(length, index);
   }
-  return entries;
+  return memory_->read(from);
 }
 
 bool KeptFolder::mend_the_name(bool is_job_running) {
@@ -30,7 +33,8 @@ bool KeptFolder::mend_the_name(bool is_job_running) {
   const bool is_due = std::exchange(was_nameless_, !lost.empty()) && !lost.empty();
   if (!is_due || !is_job_running || length_ == 0) return token.has_value();
   // It shows a reader how long the log is.
-  files_->offer(length_ - 1, memory_->read(length_ - 1).front());
+  const std::uint64_t last = length_ - 1;
+  files_->offer(last, memory_->read(last).front());
   for (const std::string& name : lost) folder_.write_once(name, naming_files_[name]);
   return folder_.read("token") == naming_files_["token"];
 }
@@ -39,7 +43,7 @@ bool KeptFolder::mend_the_name(bool is_job_running) {
 bool KeptFolder::finds_a_gap() {
   constexpr std::uint64_t entries_in_a_look = 16;
   if (length_ == 0) return false;
-  for (auto left = std::min(length_, entries_in_a_look); left > 0; --left) {
+  for (auto left = std::min(length_.load(), entries_in_a_look); left > 0; --left) {
     inspected_ = (inspected_ + 1) % length_;
     if (!folder_.has(file_of_entry(inspected_))) return true;
   }
@@ -48,6 +52,10 @@ bool KeptFolder::finds_a_gap() {
 
 bool KeptFolder::mend(bool is_job_running) {
   if (!mend_the_name(is_job_running)) return false;
+  if (hides_a_gap_.exchange(false)) {
+    next_ = 0;
+    end_ = length_;
+  }
   // It takes two looks, so that nothing is written to a folder in the middle of its removal.
   if (next_ == end_ && finds_a_gap()) {
     next_ = 0;
@@ -66,11 +74,10 @@ bool KeptFolder::mend(bool is_job_running) {
 }
 
 void KeptFolder::offer(std::uint64_t index, const Entry& entry) {
+  const std::uint64_t length = length_;
+  if (index < length) return;
   // This entry would hide the gap from `mend`.
-  if (length_ > 0 && !folder_.has(file_of_entry(length_ - 1))) {
-    next_ = 0;
-    end_ = length_;
-  }
+  if (length > 0 && !folder_.has(file_of_entry(length - 1))) hides_a_gap_ = true;
   files_->offer(index, entry);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <string>
@@ -11,6 +12,7 @@ namespace landfall::membership {
 
 /// A job folder as its keeper uses it. It remembers each entry that it has read, so that it can put
 /// back those that the folder loses, as when a backup is restored under a running job.
+/// Threads may share `read` and `offer`, so a launcher never takes such a loss for the log's end.
 class KeptFolder final : public Storage {
  public:
   KeptFolder(const std::string& path, std::shared_ptr<Storage> files)
@@ -32,7 +34,8 @@ class KeptFolder final : public Storage {
   bootstrap::PrivateFolder folder_;
   std::shared_ptr<Storage> files_;
   std::shared_ptr<Storage> memory_ = storage_for_keeper({});
-  std::uint64_t length_ = 0;
+  std::atomic<std::uint64_t> length_ = 0;
+  std::atomic<bool> hides_a_gap_ = false;
   std::map<std::string, std::string> naming_files_;
   bool was_nameless_ = false;
   std::uint64_t inspected_ = 0;

@@ -35,6 +35,8 @@ bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire:
   // One that has made this keeper sure before says nothing of the keepers since.
   const bool is_used_up = report.legacy.term < sure_term_;
   pledges_[sender.life] = {length, now, is_used_up ? wire::Legacy{} : report.legacy};
+  if (!is_own_(sender.endpoint.address)) alone_since_.reset();
+  longest_outage_ = std::max<Clock::duration>(longest_outage_, report.peer_timeout_ms * 5ms);
   for (const Rank rank : report.closed) {
     if (job_.is_held_since(rank, report.changes)) ended_.insert(job_.roster()[rank].life);
   }
@@ -65,18 +67,11 @@ bool Mandate::is_dead(const wire::Member& process) const {
   return has_finished || ended_.contains(life) || excused_.contains(life);
 }
 
-/// A refusal may be a firewall's, but not if that very host has called with a successor.
-bool Mandate::has_a_successor_on_its_host(const wire::Member& process) const {
-  const wire::Member& present = job_.roster()[process.rank];
-  const bool is_entered =
-      present.life != process.life && present.endpoint.address == process.endpoint.address;
-  return refused_.contains(process.life) &&
-         (is_entered || succeeded_on_its_host_.contains(process.life));
-}
-
 bool Mandate::is_gone(const wire::Member& process) const {
-  return is_dead(process) || declared_dead_.contains(process.life) ||
-         has_a_successor_on_its_host(process);
+  const std::uint64_t life = process.life;
+  // A refusal may be a firewall's, but not if that very host has called with a successor.
+  return is_dead(process) || declared_dead_.contains(life) ||
+         (refused_.contains(life) && succeeded_on_its_host_.contains(life));
 }
 
 bool Mandate::is_heard(const wire::Member& process, Clock::time_point now) const {
@@ -182,9 +177,7 @@ Roster Mandate::rival_founders() const {
   if (rivals.empty()) return {};
   const std::size_t founders = rivals.size();
   const Rank lowest = rivals.front().rank;
-  std::erase_if(rivals, [this](const auto& each) {
-    return job_.holds(each) || is_dead(each) || has_a_successor_on_its_host(each);
-  });
+  std::erase_if(rivals, [this](const auto& each) { return job_.holds(each) || is_dead(each); });
   const bool wins_a_tie = !rivals.empty() && rivals.front().rank == lowest;
   return 2 * rivals.size() + (wins_a_tie ? 1 : 0) > founders ? rivals : Roster{};
 }
@@ -238,14 +231,28 @@ void Mandate::review() {
   settle();
 }
 
+/// If only its own host is heard, that is probably the one that is cut off. To retire the others
+/// would lose a checkpoint in memory, which outlives only one host.
+bool Mandate::awaits_an_outages_end(Clock::time_point now) {
+  const auto is_heard_from_afar = [&](const wire::Member& holder) {
+    return !is_own_(holder.endpoint.address) && is_heard(holder, now);
+  };
+  if (std::ranges::any_of(job_.holders(), is_heard_from_afar) || !can_spare_its_host())
+    return false;
+  alone_since_ = alone_since_.value_or(now);
+  return now - *alone_since_ < longest_outage_;
+}
+
 std::optional<Entry> Mandate::permit(std::optional<Entry> decision, Clock::time_point now) {
   is_held_back_ = false;
+  const bool retires = decision && decision->kind == Entry::Kind::retire;
+  if (origin_ == Origin::launcher && retires && awaits_an_outages_end(now)) return std::nullopt;
   if (origin_ == Origin::launcher || are_anchors_dead()) return decision;
   is_held_back_ = !has_an_anchor();
   if (!decision || decision->kind == Entry::Kind::finish) return decision;
 
   std::set<std::uint64_t> going;
-  if (decision->kind == Entry::Kind::retire) {
+  if (retires) {
     for (const wire::Member& member : decision->members) going.insert(member.life);
   }
   std::uint64_t last_anchor = 0;
@@ -319,8 +326,7 @@ Roster Mandate::unheard(Clock::time_point now) const {
 }
 
 std::vector<wire::Member> Mandate::doubts(Clock::time_point now) const {
-  if (now < doubts_until_) return unheard(now);
-  return awaits_a_member_ ? rival_founders() : Roster{};
+  return now < doubts_until_ ? unheard(now) : Roster{};
 }
 
 Backing Mandate::backing(Clock::time_point now) const {

@@ -84,7 +84,6 @@ class Mandate {
 
   [[nodiscard]] std::uint64_t settled() const;
   [[nodiscard]] bool is_dead(const wire::Member& process) const;
-  [[nodiscard]] bool has_a_successor_on_its_host(const wire::Member& process) const;
   /// It can pledge itself to no other keeper, but may have done so earlier.
   [[nodiscard]] bool is_gone(const wire::Member& process) const;
   [[nodiscard]] bool is_heard(const wire::Member& process, Clock::time_point now) const;
@@ -99,6 +98,7 @@ class Mandate {
   [[nodiscard]] bool were_left_behind(const Roster& pledged, const Roster& missing) const;
   /// Those that may have had a first keeper of their own. Empty if they are too few for that.
   [[nodiscard]] Roster rival_founders() const;
+  bool awaits_an_outages_end(Clock::time_point now);
   bool is_unkept(Clock::time_point now);
   void count_pledges();
   void choose_anchors();
@@ -123,6 +123,9 @@ class Mandate {
   wire::HostAddress spared_host_{};
   Clock::time_point doubts_until_{};
   std::optional<Clock::time_point> all_reached_at_;
+  std::optional<Clock::time_point> alone_since_;
+  /// As long as a launcher waits for a silent host.
+  Clock::duration longest_outage_ = std::chrono::seconds(30);
   bool has_had_a_keeper_ = origin_ != Origin::storage;
   bool follows_a_sure_keeper_ = false;
   bool was_unkept_ = false;  ///< At the last entry that was offered.

@@ -10,6 +10,7 @@
 #include "bootstrap/failure.hpp"
 #include "bootstrap/text.hpp"
 #include "membership/keeper_line.hpp"
+#include "membership/kept_folder.hpp"
 #include "membership/transcript.hpp"
 
 namespace landfall::membership {
@@ -148,7 +149,13 @@ class GuardedFolder final : public Storage {
 
   void offer(std::uint64_t index, const Entry& entry) override {
     const std::optional<std::string> keeper = folder_.read(keeper_file);
-    if (keeper && keeper->ends_with(or_no_keeper)) return files_.offer(index, entry);
+    if (keeper && keeper->ends_with(or_no_keeper)) {
+      // An abort has no time to ask, and its caller's notes tell the launcher anyway.
+      if (index == 0 || entry.kind == Entry::Kind::abort || !is_known_to_the_launcher(index))
+        return files_.offer(index, entry);
+      least_length_ = index + 1;
+      return;
+    }
     if (!keeper && !needs_keeper(entry)) return files_.offer(index, entry);
     if (entry.kind == Entry::Kind::abort && !keeper_) request_abort(entry);
     try {
@@ -196,6 +203,13 @@ class GuardedFolder final : public Storage {
     }
     throw KeeperUnreachable(fmt::format("the job folder {} has lost its file {}, and {}",
                                         folder_.path(), file_of_entry(from), problem));
+  }
+
+  /// The folder may have lost its newest entries a moment ago.
+  bool is_known_to_the_launcher(std::uint64_t index) try {
+    return !reach_keeper_()->read(index).empty();
+  } catch (const KeeperUnreachable&) {
+    return false;  // The ranks of a job without views need not reach it.
   }
 
   /// The caller exits in a moment, whether or not a keeper has answered by then.
@@ -251,8 +265,8 @@ std::shared_ptr<Storage> requested_aborts_in(const std::string& path) {
 }
 
 std::shared_ptr<Storage> storage_for_keeper(const Options& options) {
-  if (uses_folder(options)) return storage_in_folder(options.job_dir);
-  return std::make_shared<MemoryStorage>();
+  if (!uses_folder(options)) return std::make_shared<MemoryStorage>();
+  return std::make_shared<KeptFolder>(options.job_dir, storage_in_folder(options.job_dir));
 }
 
 bool uses_folder(const Options& options) {

@@ -52,7 +52,7 @@ class Callers {
   }
 
   wire::Letter some_letter() {
-    const auto request = script_.one_in(2) ? Request::report : Request(script_.below(9));
+    const auto request = script_.one_in(2) ? Request::report : Request(script_.below(11));
     const Transcript& copy = job().transcript();
     const std::uint64_t length = request == Request::offer ? desk_.log().length() : copy.length();
     wire::Letter letter = make_request(request, script_.mostly(length));

@@ -47,7 +47,8 @@ class Keepers : public testing::Test {
     const auto is_own = [host](const wire::HostAddress& address) {
       return host && address == process(*host).endpoint.address;
     };
-    return desks.emplace_back(storage, desks.size() + 1, DeskSettings{.is_own = is_own});
+    return desks.emplace_back(storage, desks.size() + 1,
+                              DeskSettings{.is_launchers = is_launchers, .is_own = is_own});
   }
 
   Desk& found(Rank size, std::optional<Rank> keepers_host = {}) {
@@ -166,6 +167,7 @@ class Keepers : public testing::Test {
   std::deque<Member> members;
   Ranks all;
   Rank crowd = 1;  ///< So many ranks are founded on the first host.
+  bool is_launchers = false;
   Clock::time_point now{1h};
 };
 
@@ -224,16 +226,6 @@ TEST_F(Keepers, ThatAreAJobsFirstNeedMostOfItsFoundersOrHalfWithTheLowest) {
   EXPECT_EQ(members[2].follower.word().standing, Standing::unsure);
   declare_dead(rival, {process(0)});
   EXPECT_EQ(next_view(rival, {2, 3}), 1U);
-}
-
-TEST_F(Keepers, ThatAreAJobsFirstDoWithoutFoundersThatWereRestartedOnTheirHosts) {
-  found(2);
-  Desk& desk = start_keeper(1);
-  desk.log().storage().offer(1, {Kind::replace, {process(0, 1)}});
-  members[0] = {{process(0, 1), desk.log().storage().read(0)}};
-  run(desk, all);
-  for (const wire::Member& doubted : desk.doubts(now)) desk.note_call(doubted, false, now);
-  EXPECT_EQ(next_view(desk, all), 1U);
 }
 
 TEST_F(Keepers, EnterAnAbortOnceTheyAreSureThatItsCallerWasARank) {
@@ -516,6 +508,17 @@ TEST_F(Keepers, ThatWereCutOffGiveAllRanksTimeToGetThroughAgain) {
   members[0].unreachable = {4};
   run(first, {0, 1, 2, 3}, 5s);
   EXPECT_THAT(retired_by(first), ElementsAre(4));
+}
+
+TEST_F(Keepers, OfALauncherWaitOutAnOutageBeforeTheyGoOnWithTheirOwnHostAlone) {
+  is_launchers = true;
+  Desk& first = start_job(3, /*keepers_host=*/0);
+  run(first, {0}, 6s);
+  members[0].unreachable = {1, 2};
+  run(first, {0}, 28s);
+  EXPECT_THAT(retired_by(first), IsEmpty());
+  run(first, {0}, 6s);
+  EXPECT_THAT(retired_by(first), ElementsAre(1, 2));
 }
 
 TEST_F(Keepers, DoNotTakeAFewLostReportsForACut) {

@@ -7,7 +7,10 @@
 
 #include <thread>
 
+#include "bootstrap/directory/directory.hpp"
 #include "membership/desk.hpp"
+#include "membership/keeper.hpp"
+#include "membership/keeper_line.hpp"
 #include "membership/kept_folder.hpp"
 #include "membership/request.hpp"
 #include "membership/roll_call.hpp"
@@ -180,6 +183,28 @@ TEST(LogInAFolder, GetsBackWhatItLosesUnlessAnotherJobHasIt) {
   remove(folder.path() / "log-0");
   files.write("token", "second");
   EXPECT_EQ(mended_length(), 0U);
+}
+
+TEST(LogInAFolder, OfALauncherGivesNoLostIndexOutAgain) {
+  const test::TemporaryFolder folder;
+  const Options job{.size = 3, .job_dir = folder.path(), .interface = "lo"};
+  bootstrap::open_directory(job, bootstrap::Role::member);
+  const auto shared = storage_for_keeper(job);
+  shared->offer(0, {Kind::found, founders()});
+  shared->offer(1, {Kind::view, {process(0)}, 1});
+  Keeper keeper(job, shared, {.is_launchers = true});
+  Log command(storage_of(job, secret_of(job)));
+  // Without its token, the keeper mends nothing.
+  remove(folder.path() / "token");
+  remove(folder.path() / "log-1");
+  const std::jthread server([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) keeper.take_turn();
+  });
+  Log launcher(shared);
+  launcher.refresh();
+  EXPECT_EQ(launcher.length(), 2U);
+  command.end_ranks(Kind::finish, std::array{Rank{1}});
+  EXPECT_EQ(command.length(), 3U);
 }
 
 TEST(LogInAFolder, GivesEachOfManyWritersAGenerationOfItsOwn) {

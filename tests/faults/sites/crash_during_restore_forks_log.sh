@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of "one history ... whatever keepers, logs and folders come back". The operator stops the launcher for a
 # moment to swap the job folder for a backup, and a rank crashes meanwhile. Its restart must get in. CONTROL: no swap.
-# Known issue: does not have the log
 source "$(dirname "$0")/../operator/lib.sh"
 chain graph.csv 4 100000
 start log -n 4 --restart --max-restarts 20 --job-dir job -- landfall replay graph.csv --no-simulate --workers 1 --checkpoint-every 0.001

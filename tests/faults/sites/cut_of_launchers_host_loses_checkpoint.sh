@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of K1, and of running.md: "An outage of up to 26 s therefore ends no rank". The launcher runs on the
 # first of the job's five hosts, whose cable is out for 13 s. No process is killed. CONTROL: that host has no rank.
-# Known issue: the checkpoint of step [0-9]+ is lost
 source "$(dirname "$0")/../user/lib.sh"
 on_hosts <<'END'
 make_hosts()
