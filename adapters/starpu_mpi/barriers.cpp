@@ -4,7 +4,6 @@
 #include <array>
 #include <cstring>
 #include <optional>
-#include <thread>
 
 #include "landfall/block_on.hpp"
 #include "mpi_progress.hpp"
@@ -49,8 +48,11 @@ void Barriers::invite_the_next_member(const Barrier& barrier) {
                      [words](const Completion&) {});
 }
 
-bool Barriers::meet(const std::vector<int>& members, BarrierName name) {
-  return take_part({.members = members, .name = name, .settles = wait_for_work});
+bool Barriers::meet(const std::vector<int>& members, BarrierName name, bool finds_work) {
+  waits_for_outsiders_ = wait_for_work && finds_work;
+  const bool needs_mpi = take_part({.members = members, .name = name, .settles = wait_for_work});
+  waits_for_outsiders_ = false;
+  return needs_mpi;
 }
 
 void Barriers::settle(const std::vector<int>& members) {
@@ -61,21 +63,29 @@ void Barriers::settle(const std::vector<int>& members) {
 // until nothing is pending, or until nothing has changed anywhere between two of them.
 bool Barriers::take_part(const Barrier& barrier) {
   std::optional<std::uint64_t> changes_before;
-  enum : std::uint8_t { pending, changed, over_budget, stand_ins };
+  enum : std::uint8_t { pending, changed, held, stand_ins };
   std::array<std::int64_t, 4> sums{};
   do {
-    const bool awaits_budget = sums[over_budget] > 0 && sums[changed] == 0;
     const Transfers::Counts counts = barrier.settles ? transfers_.settle() : Transfers::Counts{};
-    sums = {counts.pending, changes_before != counts.changes ? 1 : 0, counts.over_budget,
-            barrier.stands_in ? 1 : 0};
-    changes_before = counts.changes;
+    const bool has_changed = std::exchange(changes_before, counts.changes) != counts.changes;
+    const bool holds = counts.over_budget > 0 ||
+                       (waits_for_outsiders_ && awaits_an_outsider(barrier, sums[stand_ins] > 0));
+    sums = {counts.pending, has_changed ? 1 : 0, holds ? 1 : 0, barrier.stands_in ? 1 : 0};
     wait_for(barrier, [&](Callback then) {
-      // Inside the wait, so that `Deadlocks` finds this rank stuck and raises the budget.
-      if (awaits_budget) std::this_thread::sleep_for(std::chrono::milliseconds(50));
+      // Inside the wait, so that `Deadlocks` finds this rank stuck.
+      if (holds && !has_changed)
+        transfers_.wait_for_a_change(counts, std::chrono::milliseconds(50));
       collectives_of(barrier.members).allreduce(sums, Reduce::sum, std::move(then));
     });
-  } while ((sums[pending] > 0 && sums[changed] > 0) || sums[over_budget] > 0);
+  } while ((sums[pending] > 0 && sums[changed] > 0) || sums[held] > 0);
   return sums[stand_ins] > 0;
+}
+
+// A member in `MPI_Barrier` does not settle, so it is as an outsider. Any peer may be that member.
+bool Barriers::awaits_an_outsider(const Barrier& barrier, bool has_stand_ins) {
+  return std::ranges::any_of(transfers_.awaited_peers(), [&](Rank peer) {
+    return has_stand_ins || !std::ranges::binary_search(barrier.members, static_cast<int>(peer));
+  });
 }
 
 bool Barriers::are_pending() {

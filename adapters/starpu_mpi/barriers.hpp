@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <future>
 #include <list>
 #include <map>
@@ -34,11 +35,18 @@ class Barriers {
   void invite_to_pending_ones();
 
   /// For `starpu_mpi_barrier`. Returns whether some member is in `MPI_Barrier`.
-  [[nodiscard]] bool meet(const std::vector<int>& members, BarrierName name);
+  ///
+  /// If StarPU 1.3 finds a transfer that it has not handed to MPI, it waits for all of the rank's
+  /// transfers, and otherwise for none. `finds_work` says so, and has this barrier wait for the
+  /// transfers with ranks that are not members.
+  [[nodiscard]] bool meet(const std::vector<int>& members, BarrierName name, bool finds_work);
   /// Returns once no member has a task left, nor a transfer that could end if they all waited here.
   /// That includes a send that needs a larger early budget, since the program may reuse its memory.
   void settle(const std::vector<int>& members);
   bool are_pending();
+  [[nodiscard]] bool wait_for_outsiders() const { return waits_for_outsiders_; }
+  /// For outsiders that are known to wait for the barrier themselves.
+  void give_up_on_outsiders() { waits_for_outsiders_ = false; }
   /// The members of those that are pending.
   std::vector<Rank> awaited_members();
 
@@ -57,12 +65,14 @@ class Barriers {
   Collectives& collectives_of(const std::vector<int>& members);
   /// Returns whether any member had a stand-in.
   bool take_part(const Barrier& barrier);
+  bool awaits_an_outsider(const Barrier& barrier, bool has_stand_ins);
   void wait_for(const Barrier& barrier, Function<void(Callback)> post);
   void invite_the_next_member(const Barrier& barrier);
 
   Transfers& transfers_;
   const std::shared_future<Node>& node_;
   std::optional<Channel> invitations_;
+  std::atomic<bool> waits_for_outsiders_{false};  ///< StarPU allows one barrier at a time.
   std::mutex mutex_;
   std::map<ChannelId, Group> groups_;
   std::list<const Barrier*> pending_;

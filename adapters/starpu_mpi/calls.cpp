@@ -22,6 +22,7 @@ namespace {
 /// What a `starpu_mpi_req` points to.
 struct Pending {
   std::future<void> done;
+  starpu_data_handle_t held;  ///< As on StarPU-MPI, only the wait releases it.
   int peer;
   starpu_mpi_tag_t tag;
   std::uint64_t received_bytes = 0;
@@ -44,21 +45,37 @@ Request request_for(starpu_data_handle_t handle, int peer, starpu_mpi_tag_t tag,
           std::move(then)};
 }
 
-Function<void()> calling(void (*callback)(void*), void* argument) {
-  if (callback == nullptr) return {};
-  return [=] { callback(argument); };
+/// It is null if the transfer has not acquired it.
+void release(starpu_data_handle_t held) {
+  if (held == nullptr) return;
+  starpu::detail::ready_tasks.count();
+  starpu_data_release_on_node(held, STARPU_MAIN_RAM);
 }
 
-Function<void()> completing(starpu_mpi_req* request, int peer, starpu_mpi_tag_t tag) {
+/// A receive from nobody leaves its handle alone, since acquiring that for writing would drop its
+/// value.
+starpu_data_handle_t held_by_receive(starpu_data_handle_t handle, int source) {
+  return source == MPI_PROC_NULL ? nullptr : handle;
+}
+
+Function<void()> calling(starpu_data_handle_t held, void (*callback)(void*), void* argument) {
+  return [=] {
+    release(held);
+    if (callback != nullptr) callback(argument);
+  };
+}
+
+Function<void()> completing(starpu_data_handle_t held, starpu_mpi_req* request, int peer,
+                            starpu_mpi_tag_t tag) {
   std::promise<void> done;
-  *request = new Pending{done.get_future(), peer, tag};
+  *request = new Pending{done.get_future(), held, peer, tag};
   return [done = std::move(done)]() mutable { done.set_value(); };
 }
 
 int send_nothing(starpu_data_handle_t handle, Function<void()> then) {
   Transfers& transfers = running().transfers();
-  auto finish = [&transfers, handle, then = std::move(then)]() mutable {
-    transfers.finish(handle, std::move(then));
+  auto finish = [&transfers, then = std::move(then)]() mutable {
+    transfers.finish(std::move(then));
   };
   transfers.begin(handle, STARPU_R, true, [&transfers, finish = std::move(finish)]() mutable {
     transfers.run_aside(std::move(finish));
@@ -66,14 +83,11 @@ int send_nothing(starpu_data_handle_t handle, Function<void()> then) {
   return 0;
 }
 
-/// It leaves the handle alone, since acquiring that for writing would drop its value.
 int receive_nothing(Function<void()> then) {
   Transfers& transfers = running().transfers();
   transfers.add_pending(1);
-  transfers.run_aside([&transfers, then = std::move(then)]() mutable {
-    if (then) then();
-    transfers.add_pending(-1);
-  });
+  transfers.run_aside(
+      [&transfers, then = std::move(then)]() mutable { transfers.finish(std::move(then)); });
   return 0;
 }
 
@@ -119,25 +133,15 @@ void check_version() {
        STARPU_MAJOR_VERSION, STARPU_MINOR_VERSION);
 }
 
-/// Landfall can meet only ranks of the job. StarPU's own start and shutdown meet the whole world.
-std::optional<std::vector<int>> members_to_meet(MPI_Comm comm) {
-  return runtime != nullptr ? runtime->communicators().members_of(comm) : std::nullopt;
-}
-
-int meet(const std::vector<int>& members, MPI_Comm comm) {
-  const bool needs_mpi = runtime->barriers().meet(members, name_the_next_barrier(comm));
-  return needs_mpi ? enter_the_named_barrier(comm) : 0;
-}
-
-void end_the_runtime() {
-  if (runtime != nullptr) runtime->settle_with_all();
+void end_the_runtime(bool is_shutdown) {
+  if (runtime != nullptr) runtime->settle_with_all(is_shutdown);
   delete std::exchange(runtime, nullptr);
 }
 
 /// For a program that never shuts StarPU-MPI down. `MPI_Finalize` first deletes this attribute.
 void end_with_mpi() {
   const auto end = [](MPI_Comm, int, void*, void*) {
-    end_the_runtime();
+    end_the_runtime(/*is_shutdown=*/false);
     return MPI_SUCCESS;
   };
   int attribute = MPI_KEYVAL_INVALID;
@@ -148,8 +152,7 @@ void end_with_mpi() {
 
 /// `own_shutdown` is StarPU's.
 int shut_down(const auto& own_shutdown) {
-  if (runtime != nullptr) runtime->transfers().wait_for_all();
-  end_the_runtime();
+  end_the_runtime(/*is_shutdown=*/true);
   const int result = own_shutdown();
   if (std::exchange(has_started_starpu, false)) starpu_shutdown();
   return result;
@@ -213,30 +216,32 @@ int starpu_mpi_initialize_extended(int* rank, int* world_size) {
 
 int starpu_mpi_isend_prio(starpu_data_handle_t data_handle, starpu_mpi_req* req, int dest,
                           starpu_mpi_tag_t data_tag, int prio, MPI_Comm comm) {
-  return send(data_handle, dest, data_tag, prio, comm, false, completing(req, dest, data_tag));
+  return send(data_handle, dest, data_tag, prio, comm, false,
+              completing(data_handle, req, dest, data_tag));
 }
 
 int starpu_mpi_issend_prio(starpu_data_handle_t data_handle, starpu_mpi_req* req, int dest,
                            starpu_mpi_tag_t data_tag, int prio, MPI_Comm comm) {
-  return send(data_handle, dest, data_tag, prio, comm, true, completing(req, dest, data_tag));
+  return send(data_handle, dest, data_tag, prio, comm, true,
+              completing(data_handle, req, dest, data_tag));
 }
 
 int starpu_mpi_isend_detached_prio(starpu_data_handle_t data_handle, int dest,
                                    starpu_mpi_tag_t data_tag, int prio, MPI_Comm comm,
                                    void (*callback)(void*), void* arg) {
   if (is_probing && std::exchange(is_probing, false)) return 0;
-  return send(data_handle, dest, data_tag, prio, comm, false, calling(callback, arg));
+  return send(data_handle, dest, data_tag, prio, comm, false, calling(data_handle, callback, arg));
 }
 
 int starpu_mpi_issend_detached_prio(starpu_data_handle_t data_handle, int dest,
                                     starpu_mpi_tag_t data_tag, int prio, MPI_Comm comm,
                                     void (*callback)(void*), void* arg) {
-  return send(data_handle, dest, data_tag, prio, comm, true, calling(callback, arg));
+  return send(data_handle, dest, data_tag, prio, comm, true, calling(data_handle, callback, arg));
 }
 
 int starpu_mpi_irecv(starpu_data_handle_t data_handle, starpu_mpi_req* req, int source,
                      starpu_mpi_tag_t data_tag, MPI_Comm comm) {
-  auto then = completing(req, source, data_tag);
+  auto then = completing(held_by_receive(data_handle, source), req, source, data_tag);
   return receive(data_handle, source, data_tag, comm, true, std::move(then),
                  &static_cast<Pending*>(*req)->received_bytes);
 }
@@ -244,7 +249,8 @@ int starpu_mpi_irecv(starpu_data_handle_t data_handle, starpu_mpi_req* req, int 
 int starpu_mpi_irecv_detached(starpu_data_handle_t data_handle, int source,
                               starpu_mpi_tag_t data_tag, MPI_Comm comm, void (*callback)(void*),
                               void* arg) {
-  return receive(data_handle, source, data_tag, comm, true, calling(callback, arg));
+  return receive(data_handle, source, data_tag, comm, true,
+                 calling(held_by_receive(data_handle, source), callback, arg));
 }
 
 int starpu_mpi_irecv_detached_sequential_consistency(starpu_data_handle_t data_handle, int source,
@@ -252,7 +258,7 @@ int starpu_mpi_irecv_detached_sequential_consistency(starpu_data_handle_t data_h
                                                      void (*callback)(void*), void* arg,
                                                      int sequential_consistency) {
   return receive(data_handle, source, data_tag, comm, sequential_consistency != 0,
-                 calling(callback, arg));
+                 calling(held_by_receive(data_handle, source), callback, arg));
 }
 
 int starpu_mpi_wait(starpu_mpi_req* req, MPI_Status* status) {
@@ -261,6 +267,7 @@ int starpu_mpi_wait(starpu_mpi_req* req, MPI_Status* status) {
     const ProgramWaits waits;
     pending->done.wait();
   }
+  release(pending->held);
   if (status != MPI_STATUS_IGNORE) {
     *status = {};
     status->MPI_SOURCE = pending->peer;
@@ -275,6 +282,16 @@ int starpu_mpi_test(starpu_mpi_req* req, int* flag, MPI_Status* status) {
   const std::future<void>& done = static_cast<Pending*>(*req)->done;
   *flag = done.wait_for(std::chrono::seconds(0)) == std::future_status::ready ? 1 : 0;
   return *flag != 0 ? starpu_mpi_wait(req, status) : 0;
+}
+
+/// In StarPU 1.3 it waits for work first, and `starpu_mpi_wait_for_all` calls it.
+int starpu_mpi_barrier(MPI_Comm comm) {
+  if (runtime == nullptr) return MPI_Barrier(comm);  // StarPU's own start and shutdown call it.
+  const bool finds_work =
+      runtime->transfers().counts().unready > 0 || runtime->sender().has_just_begun();
+  const std::vector<int> members = runtime->communicators().members_of(comm);
+  const bool needs_mpi = runtime->barriers().meet(members, name_the_next_barrier(comm), finds_work);
+  return needs_mpi || !is_just(comm, members) ? enter_the_named_barrier(comm) : 0;
 }
 
 int starpu_mpi_interface_datatype_register(
@@ -293,15 +310,6 @@ int starpu_mpi_interface_datatype_unregister(starpu_data_interface_id id) {
 
 int starpu_mpi_shutdown() { return shut_down(LANDFALL_REPLACED(starpu_mpi_shutdown)); }
 
-/// In this version it waits for all work first, and `starpu_mpi_wait_for_all` calls it.
-int starpu_mpi_barrier(MPI_Comm comm) {
-  if (const auto members = members_to_meet(comm)) return meet(*members, comm);
-  if (runtime != nullptr && runtime->transfers().settle().over_budget > 0) runtime->settle_alone();
-  const int result = MPI_Barrier(comm);
-  if (runtime != nullptr) runtime->transfers().settle();  // For what the others sent before it.
-  return result;
-}
-
 #else
 
 int starpu_mpi_shutdown() { return starpu_mpi_shutdown_comm(MPI_COMM_WORLD); }
@@ -309,11 +317,6 @@ int starpu_mpi_shutdown() { return starpu_mpi_shutdown_comm(MPI_COMM_WORLD); }
 int starpu_mpi_shutdown_comm(MPI_Comm comm) {
   starpu_mpi_wait_for_all(comm);
   return shut_down([&] { return LANDFALL_REPLACED(starpu_mpi_shutdown_comm)(comm); });
-}
-
-int starpu_mpi_barrier(MPI_Comm comm) {
-  const auto members = members_to_meet(comm);
-  return members ? meet(*members, comm) : MPI_Barrier(comm);
 }
 
 int starpu_mpi_wait_for_all(MPI_Comm comm) {

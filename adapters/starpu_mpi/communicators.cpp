@@ -23,6 +23,12 @@ void refuse_if_inter(MPI_Comm communicator) {
 
 }  // namespace
 
+bool is_just(MPI_Comm communicator, const std::vector<int>& members) {
+  int size = 0;
+  MPI_Comm_size(communicator, &size);
+  return !is_inter(communicator) && size == std::ssize(members);
+}
+
 Rank Communicator::rank_of(int member) const {
   if (member == MPI_ANY_SOURCE) fail("a receive from MPI_ANY_SOURCE is not supported");
   if (member < 0 || member >= std::ssize(ranks))
@@ -53,8 +59,8 @@ const Communicator& Communicators::for_transfers(MPI_Comm communicator) {
   const std::lock_guard lock(mutex_);
   if (const auto found = in_use_.find(communicator); found != in_use_.end()) return found->second;
   refuse_if_inter(communicator);
-  const auto ranks = members_of(communicator);
-  if (!ranks)
+  const std::vector<int> ranks = ranks_in(job_, communicator);
+  if (std::ranges::count(ranks, MPI_UNDEFINED) > 0)
     fail("a communicator has a rank that is not in the one given to starpu_mpi_init_conf");
   const auto name = name_of(communicator);
   if (!name) {
@@ -62,9 +68,9 @@ const Communicator& Communicators::for_transfers(MPI_Comm communicator) {
         "this library did not see a communicator being made, so it cannot tell it from others with "
         "the same members. Preload the library, or link it ahead of MPI");
   }
-  const ChannelId parking = parking_channel(hash_of(*ranks) + *name);
+  const ChannelId parking = parking_channel(hash_of(ranks) + *name);
   for (const auto& [handle, other] : in_use_) {
-    if (other.ranks == *ranks) {
+    if (other.ranks == ranks) {
       fail(
           "transfers on two communicators with the same members in the same order, as from "
           "MPI_Comm_dup, are not supported. Use only one of them for StarPU");
@@ -72,13 +78,16 @@ const Communicator& Communicators::for_transfers(MPI_Comm communicator) {
     if (other.parking == parking) fail("two communicators have the same hash");
   }
   MPI_Comm_set_attr(communicator, attribute_, nullptr);
-  return in_use_[communicator] = {*ranks, parking};
+  return in_use_[communicator] = {ranks, parking};
 }
 
-std::optional<std::vector<int>> Communicators::members_of(MPI_Comm communicator) const {
-  if (is_inter(communicator)) return std::nullopt;
+std::vector<int> Communicators::members_of(MPI_Comm communicator) const {
   std::vector<int> ranks = ranks_in(job_, communicator);
-  if (std::ranges::count(ranks, MPI_UNDEFINED) > 0) return std::nullopt;
+  if (is_inter(communicator))
+    std::ranges::copy(ranks_in(job_, communicator, MPI_Comm_remote_group),
+                      std::back_inserter(ranks));
+  std::erase(ranks, MPI_UNDEFINED);
+  std::ranges::sort(ranks);
   return ranks;
 }
 

@@ -4,7 +4,6 @@
 
 #include <map>
 #include <mutex>
-#include <optional>
 #include <vector>
 
 #include "landfall/types.hpp"
@@ -20,6 +19,9 @@ struct Communicator {
   [[nodiscard]] Rank rank_of(int member) const;
 };
 
+/// Whether it is one group, with no rank but those that `members_of` gives for it.
+bool is_just(MPI_Comm communicator, const std::vector<int>& members);
+
 /// Gives each communicator a channel, which each member works out from its name and its members.
 class Communicators {
  public:
@@ -29,8 +31,8 @@ class Communicators {
 
   /// Ends the process if the communicator cannot have channels of its own.
   const Communicator& for_transfers(MPI_Comm communicator);
-  /// Their ranks in the job. None for an inter-communicator, or if a member is not in the job.
-  [[nodiscard]] std::optional<std::vector<int>> members_of(MPI_Comm communicator) const;
+  /// The ranks of the job that take part in its barriers, in ascending order.
+  [[nodiscard]] std::vector<int> members_of(MPI_Comm communicator) const;
 
  private:
   MPI_Group job_ = MPI_GROUP_NULL;

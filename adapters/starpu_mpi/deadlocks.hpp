@@ -13,6 +13,7 @@ namespace landfall::starpu_mpi {
 /// StarPU-MPI keeps any number of early messages, and a program may need more of its sends to
 /// finish than the budget holds. This raises the budget, but only when nothing else can happen:
 /// this rank is stuck, and so is every rank that it waits for, directly or through others.
+/// If no budget is the cause of that, it has this rank's barrier stop waiting for outsiders.
 ///
 /// A wait outside StarPU looks like work. So a rank whose transfers have stood still for long is
 /// presumed to be stuck, and a rank that a barrier does not include is not waited for at all.
@@ -30,12 +31,14 @@ class Deadlocks {
   struct Wait {
     std::vector<Rank> ranks;  ///< None if the rank is not stuck.
     bool is_sure = false;
+    bool lacks_budget = false;
   };
 
   /// This rank's, if it has been stuck since the look before the last.
   Wait own_wait();
   Wait ask(Rank rank);
   void demand_room_outside_the_barriers();
+  bool program_waits();
   /// The count of changes, if something is pending and no task or transfer is under way.
   std::uint64_t idle_at();
 

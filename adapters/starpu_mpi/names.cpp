@@ -140,10 +140,11 @@ void name_the_first(MPI_Comm job) {
     name_if_nameless(first, hash_of({--number}));
 }
 
-std::vector<int> ranks_in(MPI_Group whole, MPI_Comm communicator) {
+std::vector<int> ranks_in(MPI_Group whole, MPI_Comm communicator,
+                          int (*group_of)(MPI_Comm, MPI_Group*)) {
   MPI_Group group = MPI_GROUP_NULL;
   int size = 0;
-  MPI_Comm_group(communicator, &group);
+  group_of(communicator, &group);
   MPI_Group_size(group, &size);
   std::vector<int> members(size);
   std::iota(members.begin(), members.end(), 0);

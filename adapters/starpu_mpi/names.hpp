@@ -28,7 +28,8 @@ int enter_the_named_barrier(MPI_Comm communicator);
 bool claim_mpi_barrier(BarrierName name);
 
 /// The rank in `whole` of each member, or `MPI_UNDEFINED`.
-std::vector<int> ranks_in(MPI_Group whole, MPI_Comm communicator);
+std::vector<int> ranks_in(MPI_Group whole, MPI_Comm communicator,
+                          int (*group_of)(MPI_Comm, MPI_Group*) = MPI_Comm_group);
 
 std::uint64_t hash_of(const std::vector<int>& numbers);
 

@@ -90,6 +90,23 @@ void Receiver::handle_left(Rank peer) {
   check_has_not_left(peer);
 }
 
+// StarPU-MPI reads a communicator only while a receive waits, and fails if it has read a message in
+// vain. A program that leaves only the last ones succeeds there.
+void Receiver::report_leftovers(bool may_fail) {
+  const std::lock_guard lock(mutex_);
+  if (early_.empty()) return;
+  const auto passed = std::ranges::find_if(early_, [&](const auto& early) {
+    return early.second->number < newest_matched_[std::get<1>(early.first)];
+  });
+  const auto [peer, parking, tag] = (passed != early_.end() ? passed : early_.begin())->first;
+  const std::string text = fmt::format(
+      "rank {} ends without a receive for {} of its messages, such as the one from rank {} on tag "
+      "{}",
+      offers_->rank(), early_.size(), peer, tag);
+  if (may_fail && passed != early_.end()) fail("{}", text);
+  fmt::print(stderr, "landfall-starpu-mpi: {}\n", text);
+}
+
 bool Receiver::lacks_budget() {
   const std::lock_guard lock(mutex_);
   return !awaiting_budget_.empty();
@@ -129,8 +146,12 @@ void Receiver::handle_offer(Offer offer) {
   const bool is_synchronous = (offer.header() & synchronous) != 0;
   const auto arrival = std::make_shared<Arrival>(
       Arrival{key, offer.size(), ++arrivals_, is_synchronous, take_oldest(receives_, key)});
-  (arrival->receive ? matched_ : early_).emplace(key, arrival);
-  if (arrival->receive) transfers_.add_resting(offer.source(), -1);
+  if (arrival->receive) {
+    add_matched(arrival);
+    transfers_.add_resting(offer.source(), -1);
+  } else {
+    early_.emplace(key, arrival);
+  }
   if (arrival->receive || (!is_synchronous && try_to_charge(*arrival))) {
     return offer.accept_scatter(arrival->make_buffer(), on_bytes_of(arrival), {.at_once = true});
   }
@@ -157,10 +178,17 @@ void Receiver::handle_ready(Request request) {
     return check_has_not_left(peer);
   }
   arrival->receive = std::move(request);
-  matched_.emplace(key, arrival);
+  add_matched(arrival);
   if (arrival->parked == OperationId::none) return deliver_in_order(key);
   unpark(*arrival);
   unpark_what_fits();
+}
+
+void Receiver::add_matched(const ArrivalRef& arrival) {
+  matched_.emplace(arrival->key, arrival);
+  if (early_.empty()) return newest_matched_.clear();
+  std::uint64_t& newest = newest_matched_[std::get<1>(arrival->key)];
+  newest = std::max(newest, arrival->number);
 }
 
 Callback Receiver::on_bytes_of(ArrivalRef arrival) {
@@ -188,7 +216,7 @@ void Receiver::deliver(Arrival& arrival) {
     unpark_what_fits();
   }
   if (arrival.receive->received_bytes != nullptr) *arrival.receive->received_bytes = arrival.size;
-  transfers_.finish(arrival.receive->handle, std::move(arrival.receive->then));
+  transfers_.finish(std::move(arrival.receive->then));
 }
 
 bool Receiver::try_to_charge(Arrival& arrival) {

@@ -24,6 +24,8 @@ class Receiver {
   void receive(Request request, bool keeps_task_order);
   /// Ends the process if a receive waits for that peer, now or later.
   void handle_left(Rank peer);
+  /// Logs the messages that have no receive. If it may, it ends the process where StarPU-MPI would.
+  void report_leftovers(bool may_fail);
   bool lacks_budget();
   /// At least doubles it, up to a quarter of the host's memory. Beyond that it ends the process,
   /// if the ranks are sure to wait for ever.
@@ -41,6 +43,7 @@ class Receiver {
 
   // These need the mutex.
   void check_has_not_left(Rank peer) const;
+  void add_matched(const ArrivalRef& arrival);
   void deliver_in_order(const Key& key);
   bool try_to_charge(Arrival& arrival);
   void unpark(Arrival& arrival);
@@ -60,6 +63,8 @@ class Receiver {
       matched_;  ///< Those that wait for bytes, perhaps an earlier one's.
   /// The oldest parked one of each key, unless it is synchronous, by size and number.
   std::map<std::pair<std::uint64_t, std::uint64_t>, ArrivalRef> awaiting_budget_;
+  /// For each communicator, the highest number that has found a receive while others were early.
+  std::map<ChannelId, std::uint64_t> newest_matched_;
   std::set<Rank> left_;
   std::uint64_t arrivals_ = 0;
   std::uint64_t charged_bytes_ = 0;

@@ -53,10 +53,15 @@ void Runtime::handle(const PeerEvent& event) {
     fail("rank {} gives up on rank {}: {}", options_.rank, event.peer, event.cause);
 }
 
-void Runtime::settle_with_all() {
+void Runtime::settle_with_all(bool is_shutdown) {
   std::vector<int> everyone(options_.size);
   std::iota(everyone.begin(), everyone.end(), 0);
   barriers_.settle(everyone);
+  receiver_.report_leftovers(is_shutdown);
+  if (const std::vector<Rank> peers = transfers_->awaited_peers(); is_shutdown && !peers.empty()) {
+    fail("rank {} shuts down with a transfer whose other half rank {} has not posted",
+         options_.rank, peers.front());
+  }
 }
 
 Runtime::~Runtime() {

@@ -21,9 +21,8 @@ class Runtime {
   explicit Runtime(MPI_Comm job);
   ~Runtime();
 
-  /// After it, no rank needs this one.
-  void settle_with_all();
-  void settle_alone() { barriers_.settle({static_cast<int>(options_.rank)}); }
+  /// After it, no rank needs this one. Only the shutdown fails over what is left, as on StarPU-MPI.
+  void settle_with_all(bool is_shutdown);
 
   Communicators& communicators() { return communicators_; }
   Transfers& transfers() { return *transfers_; }

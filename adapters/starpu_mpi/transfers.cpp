@@ -1,6 +1,5 @@
 #include "transfers.hpp"
 
-#include "landfall/adapters/detail/starpu_backlog.hpp"
 #include "mpi_progress.hpp"
 
 namespace landfall::starpu_mpi {
@@ -18,10 +17,8 @@ void Transfers::begin(starpu_data_handle_t handle, starpu_data_access_mode mode,
       Job::from(std::move(count_as_ready)), keeps_task_order ? 1 : 0);
 }
 
-void Transfers::finish(starpu_data_handle_t handle, Function<void()> then) {
-  starpu::detail::ready_tasks.count();
-  starpu_data_release_on_node(handle, STARPU_MAIN_RAM);
-  if (then) then();
+void Transfers::finish(Function<void()> then) {
+  then();
   add_pending(-1);
 }
 
@@ -69,6 +66,11 @@ void Transfers::add_unready(int number) {
 void Transfers::note_a_change() {
   ++counts_.changes;
   if (counts_.pending == counts_.resting) all_rest_.notify_all();
+}
+
+void Transfers::wait_for_a_change(const Counts& before, std::chrono::milliseconds limit) {
+  std::unique_lock lock(mutex_);
+  all_rest_.wait_for(lock, limit, [&] { return counts_.changes != before.changes; });
 }
 
 Transfers::Counts Transfers::wait(bool may_rest) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <condition_variable>
 #include <map>
 #include <mutex>
@@ -30,7 +31,7 @@ struct Request {
   ChannelId parking;  ///< Its communicator's.
   Rank peer;
   Tag tag;
-  Function<void()> then;  ///< Runs once the handle has been released. It may be empty.
+  Function<void()> then;  ///< Runs at the end, and must see to the release of the handle.
   std::uint64_t* received_bytes =
       nullptr;  ///< If set, it gets the size of the message before that.
 };
@@ -59,7 +60,7 @@ class Transfers {
   void begin(starpu_data_handle_t handle, starpu_data_access_mode mode, bool keeps_task_order,
              Function<void()> on_ready);
   /// Call it from `run_aside`.
-  void finish(starpu_data_handle_t handle, Function<void()> then);
+  void finish(Function<void()> then);
   /// For work without a handle that barriers must wait for.
   void add_pending(int number);
   void add_resting(Rank peer, int number, bool is_over_budget = false);
@@ -73,6 +74,8 @@ class Transfers {
   void wait_for_all() { wait(false); }
   /// The same, but it leaves the transfers that rest.
   Counts settle() { return wait(true); }
+  /// Returns once the transfers have moved on from `before` and rest again, or after `limit`.
+  void wait_for_a_change(const Counts& before, std::chrono::milliseconds limit);
 
   /// For all that may take long or may call MPI, which only one thread at a time may do: releases,
   /// copies, packing and the program's callbacks. It runs in order.

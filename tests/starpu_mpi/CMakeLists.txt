@@ -48,7 +48,8 @@ set_tests_properties(StarPuMpi.stall StarPuMpi.order_over_budget PROPERTIES
 add_library(starpu_mpi_early_type SHARED early_type.cpp)
 target_compile_definitions(starpu_mpi_early_type PUBLIC OMPI_SKIP_MPICXX)
 target_link_libraries(starpu_mpi_early_type PUBLIC PkgConfig::starpu_mpi MPI::MPI_C)
-add_executable(starpu_mpi_mixed mixed.cpp mixed_communicators.cpp mixed_transfers.cpp)
+add_executable(starpu_mpi_mixed
+  mixed.cpp mixed_communicators.cpp mixed_transfers.cpp mixed_waits.cpp)
 target_compile_definitions(starpu_mpi_mixed PRIVATE OMPI_SKIP_MPICXX)
 target_link_libraries(starpu_mpi_mixed PRIVATE PkgConfig::starpu_mpi MPI::MPI_C)
 
@@ -63,9 +64,16 @@ foreach(case twin_for_each_solve twins_on_different_ranks inter_barrier freed_jo
              callback_order barrier_before_send barrier_ends_a_chain parked_behind_a_tile
              packed_sends slow_release no_peer own_mpi own_mpi_serialized start_in_turn no_shutdown
              without_mpirun budget_holds_while_a_rank_works status_has_a_count mixed_barriers
-             mixed_barriers_serialized)
+             mixed_barriers_serialized outsider_waits_for_the_barrier request_holds_its_handle
+             forgotten_last_receive)
   starpu_mpi_mixed(${case})
 endforeach()
+if(starpu_mpi_VERSION VERSION_LESS 1.4)
+  starpu_mpi_mixed(barrier_waits_for_an_outsider)
+  starpu_mpi_mixed(barrier_waits_for_a_member_in_mpi)
+endif()
+starpu_mpi_mixed(forgotten_first_receive "from rank 0 on tag 1.*Exit code: +1")
+starpu_mpi_mixed(forgotten_send "whose other half rank 0 has not posted")
 starpu_mpi_mixed(more_than_the_budget)
 starpu_mpi_test(ranks_share_the_largest_budget $<TARGET_FILE:starpu_mpi_mixed> more_than_the_budget)
 set_tests_properties(StarPuMpi.ranks_share_the_largest_budget PROPERTIES PROCESSORS 2

@@ -68,19 +68,23 @@ void without_mpirun() {
 /// Rank 0 waits in each way for the answer to a message that it has begun to send through MPI.
 void own_mpi() {
   const Vector answer(1, 0);
-  const std::vector<std::function<void(starpu_mpi_req*)>> waits{
-      [](auto* request) { starpu_mpi_wait(request, MPI_STATUS_IGNORE); },
-      [](auto* request) {
+  starpu_mpi_req request = nullptr;
+  const auto ask = [&] { starpu_mpi_irecv(answer.handle, &request, peer, 1, MPI_COMM_WORLD); };
+  const std::vector<std::function<void()>> waits{
+      [&] { receive(answer, 1); },
+      [&] {
+        ask();
         for (int is_done = 0; is_done == 0; usleep(100))
-          starpu_mpi_test(request, &is_done, MPI_STATUS_IGNORE);
+          starpu_mpi_test(&request, &is_done, MPI_STATUS_IGNORE);
       },
-      [&](auto* request) {
+      [&] {
+        starpu_mpi_irecv_detached(answer.handle, peer, 1, MPI_COMM_WORLD, nullptr, nullptr);
         expect(answer.holds_only(0), "the answer is intact");
-        starpu_mpi_wait(request, MPI_STATUS_IGNORE);
       },
-      [](auto* request) {
+      [&] {
+        ask();
         starpu_mpi_barrier(MPI_COMM_WORLD);
-        starpu_mpi_wait(request, MPI_STATUS_IGNORE);
+        starpu_mpi_wait(&request, MPI_STATUS_IGNORE);
       }};
   constexpr int count = 1 << 20;
   std::vector<int> model(count);
@@ -91,10 +95,8 @@ void own_mpi() {
       continue;
     }
     MPI_Request own = MPI_REQUEST_NULL;
-    starpu_mpi_req request = nullptr;
     MPI_Isend(model.data(), count, MPI_INT, peer, 7, MPI_COMM_WORLD, &own);
-    starpu_mpi_irecv(answer.handle, &request, peer, 1, MPI_COMM_WORLD);
-    wait(&request);
+    wait();
     MPI_Wait(&own, MPI_STATUS_IGNORE);
   }
   if (rank == 1) starpu_mpi_barrier(MPI_COMM_WORLD);
@@ -124,6 +126,7 @@ int main(int argc, char** argv) {
   Cases inner{{"own_mpi", own_mpi}, {"own_mpi_serialized", own_mpi}, {"early_exit", early_exit}};
   inner.merge(communicator_cases());
   inner.merge(transfer_cases());
+  inner.merge(wait_cases());
   if (whole.contains(name)) {
     whole.at(name)();
   } else {

@@ -10,6 +10,7 @@ using Cases = std::map<std::string, void (*)()>;
 // These run between the start of StarPU-MPI and its shutdown.
 Cases communicator_cases();
 Cases transfer_cases();
+Cases wait_cases();
 
 inline void swap_ranks(MPI_Comm comm = MPI_COMM_WORLD) {
   const Vector data(1, rank);

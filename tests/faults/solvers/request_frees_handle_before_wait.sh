@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A9: a model-made test of a program that reads its block between starpu_mpi_isend and
 # starpu_mpi_wait, with a writing task submitted. CONTROL=1 submits the task after the read.
-# Known issue: read 222 for 111
 source "$(dirname "$0")/../adapters/lib.sh"
 build_mpi requests
 compare 2 '' read_while_sending

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A9: a model-made test of memory that is refilled after starpu_mpi_wait_for_all on a row, with a
 # synchronous send to a rank outside the row. CONTROL=1 makes it a plain send.
-# Known issue: got 222 for 111
 source "$(dirname "$0")/../adapters/lib.sh"
 build_mpi outsider
 compare 3 ''

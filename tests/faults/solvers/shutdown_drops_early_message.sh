@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A9: a model-made test of a shutdown with a message that was sent and never received, for which
 # StarPU-MPI itself fails the job. CONTROL=1 receives it.
-# Known issue: dropped in silence
 source "$(dirname "$0")/../adapters/lib.sh"
 ulimit -c 0
 build_mpi requests

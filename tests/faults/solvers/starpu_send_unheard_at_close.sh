@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # M14, M15: a model-made test of close and exit(0) after a starpu::send with no callback has failed,
 # while a task still has its handle. CONTROL=1 posts a plain send with no callback.
-# Known issue: the status is 0
 source "$(dirname "$0")/../adapters/lib.sh"
 read -ra starpu <<<"$(pkg-config --cflags --libs starpu-1.3)"
 build starpu_exit "${starpu[@]}"

@@ -16,6 +16,7 @@
 #include "landfall/adapters/detail/starpu_layout.hpp"
 #include "landfall/channel.hpp"
 #include "landfall/thread_pool.hpp"
+#include "landfall/unawaited.hpp"
 
 /// Transfers of StarPU data, ordered with the tasks around them as if they were tasks themselves.
 /// For drains, and for the order on their tags, they count as posted from the call on, even while
@@ -68,6 +69,7 @@ class Transfer final : Job {
     // Posts and acquires must have one order, or two threads' transfers could wait for each other.
     const std::lock_guard lock(submitting());
     transfer->operation_ = post([self = transfer.get()](Completion done) {
+      if (!done.ok()) self->unheard_ = keep_unheard(done.error);
       self->done_ = std::move(done);
       if (--self->awaited_ == 0) self->run();
     });
@@ -90,7 +92,9 @@ class Transfer final : Job {
 
   void run() noexcept override {
     const std::unique_ptr<Transfer> self(this);
-    unfinished_.release();  // First, since the callback may wait for a drain.
+    // These come first, since the callback may wait for a drain, or close the node.
+    if (callback_) unheard_ = {};
+    unfinished_.release();
     if (callback_) callback_(done_);
     if (!done_.ok() && !survives_failure_) end_process(done_.error);
     ready_tasks.count();
@@ -106,6 +110,7 @@ class Transfer final : Job {
   DrainHold unfinished_ = channel_.hold_drains();
   OperationId operation_{};
   Completion done_;
+  Function<void()> unheard_;  ///< While it lives, `close` and the exit report the failure.
   std::atomic<int> awaited_ = 2;
 };
 
