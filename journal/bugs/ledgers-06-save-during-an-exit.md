@@ -6,6 +6,6 @@
 
 **Fix.** The save itself hands them over before it counts.
 
-**Test.** `save_during_exits_is_lost.sh`, `exit_during_a_save_hangs.sh`, `ARandomHistory`.
+**Test.** `save_during_exits_is_lost.sh`, `exit_during_a_*_hangs.sh`, `ARandomHistory`.
 
 **Cost.** See [the rule](../one-rule-for-leaving.md).

@@ -50,19 +50,20 @@ void make_empty_file(const fs::path& path) {
   if (!file && errno != EEXIST) fail_to("make", path);
 }
 
-Pinned read_file(const fs::path& path, Errand& errand) {
+Pinned read_file(const fs::path& path, Errand& errand, std::size_t most_bytes) {
   errand.reach(path);
   const os::Descriptor file(TEMP_FAILURE_RETRY(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
   struct stat status {};
   if (!file || ::fstat(file.get(), &status) != 0) fail_to("read", path);
-  return fill_memory(status.st_size, [&](std::span<std::byte> rest) {
-    for (; !rest.empty(); errand.reach(path)) {
-      const ssize_t got =
-          TEMP_FAILURE_RETRY(::read(file.get(), rest.data(), std::min(piece_bytes, rest.size())));
-      if (got <= 0) fail_to("read", path, got < 0 ? errno : EIO);
-      rest = rest.subspan(got);
-    }
-  });
+  return fill_memory(std::min<std::size_t>(status.st_size, most_bytes),
+                     [&](std::span<std::byte> rest) {
+                       for (; !rest.empty(); errand.reach(path)) {
+                         const ssize_t got = TEMP_FAILURE_RETRY(
+                             ::read(file.get(), rest.data(), std::min(piece_bytes, rest.size())));
+                         if (got <= 0) fail_to("read", path, got < 0 ? errno : EIO);
+                         rest = rest.subspan(got);
+                       }
+                     });
 }
 
 fs::path lasting_path(const fs::path& path) {

@@ -17,7 +17,8 @@ namespace landfall::checkpoint {
 void write_file(const std::filesystem::path& path, ImageSource image, Errand& errand);
 /// Does nothing if the name is taken.
 void make_empty_file(const std::filesystem::path& path);
-Pinned read_file(const std::filesystem::path& path, Errand& errand);
+Pinned read_file(const std::filesystem::path& path, Errand& errand,
+                 std::size_t most_bytes = SIZE_MAX);
 
 /// Names the same place even if the program changes its working folder.
 std::filesystem::path lasting_path(const std::filesystem::path& path);

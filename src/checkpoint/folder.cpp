@@ -108,7 +108,8 @@ Survey Folder::examine_all(std::vector<Entry> entries, Errand& errand) const {
     return true;
   });
   const Entry newest = newest_of(entries);
-  Survey survey = newest.number > 0 ? examine(newest, errand) : Survey();
+  Survey survey =
+      newest.number > 0 ? examine(newest, errand) : examine_drafts(entries, bars, errand);
   survey.bars = std::move(bars);
   bool knows_history = survey.label.sequence > 0;
   // Layout 1 names no history, but what one job has left has an unbroken series of numbers.
@@ -118,7 +119,10 @@ Survey Folder::examine_all(std::vector<Entry> entries, Errand& errand) const {
       survey.drafts.push_back(entry);
     } else if (entry != newest) {
       Survey older;
-      error_of([&] { older = examine(entry, errand); });
+      if (Error error = error_of([&] { older = examine(entry, errand); })) {
+        survey.unreadable = std::move(error.message);
+        continue;
+      }
       if (older.fault == Survey::Fault::other_subject) continue;
       const bool is_sound = older.label.sequence > 0;
       // A job that starts again above a damaged seal must not leave two histories.
@@ -135,6 +139,30 @@ Survey Folder::examine_all(std::vector<Entry> entries, Errand& errand) const {
     }
   }
   return survey;
+}
+
+/// For a folder with no checkpoint. A backup that was made during a save may have only its draft.
+Survey Folder::examine_drafts(std::span<const Entry> entries, std::span<const Entry> bars,
+                              Errand& errand) const {
+  for (const Entry& draft : entries) {
+    if (draft.number > 0 || std::ranges::count(bars, draft.nonce, &Entry::nonce) > 0) continue;
+    Label label;
+    std::error_code error;
+    for (fs::directory_iterator file(path_of(draft), error), end;
+         !error && file != end && label.sequence == 0; file.increment(error)) {
+      if (std::error_code unknown; file->is_regular_file(unknown))
+        error_of([&] { label = claimed_label(read_file(*file, errand, empty_image_bytes)); });
+    }
+    // What has been withdrawn has another nonce in its name.
+    if (label.sequence < 2 || label.nonce != draft.nonce) continue;
+    return {
+        .fault = Survey::Fault::damage,
+        .explanation = fmt::format(
+            "{} is an unfinished save, and the checkpoint before it is missing: rename it to {} "
+            "if it has all its files, or else remove it to start from the beginning",
+            path_of(draft).string(), Entry::of(label).name())};
+  }
+  return {};
 }
 
 /// A seal that cannot be read, or that a later release has written, may be sound. That throws.

@@ -47,6 +47,7 @@ struct Survey {
   std::vector<Entry> bars{};      ///< See `Folder::bar`.
   std::vector<Entry> outdated{};  ///< All the rest, but for those of another subject or history.
   Entry rival{};                  ///< One of this subject and another history, if there is any.
+  std::string unreadable{};       ///< Why an older seal, which may be a rival's, could not be read.
 
   [[nodiscard]] bool has_barred(const Entry& draft) const {
     return std::ranges::count(bars, draft.nonce, &Entry::nonce) > 0;
@@ -92,6 +93,8 @@ class Folder {
  private:
   [[nodiscard]] std::vector<Entry> list() const;
   [[nodiscard]] Survey examine(const Entry& entry, Errand& errand) const;
+  [[nodiscard]] Survey examine_drafts(std::span<const Entry> entries, std::span<const Entry> bars,
+                                      Errand& errand) const;
   [[nodiscard]] Survey examine_all(std::vector<Entry> entries, Errand& errand) const;
   [[nodiscard]] Entry newest_of(std::span<const Entry> entries) const;
   [[nodiscard]] std::filesystem::path path_of(const Entry& entry) const;

@@ -93,6 +93,12 @@ Pinned make_image(const Label& label, PartId part, std::span<const SavedBlock> b
   });
 }
 
+Label claimed_label(const Pinned& beginning) {
+  if (beginning.size() < sizeof(Header)) return {};
+  const auto header = wire::load<Header>(beginning.as<std::byte>());
+  return header.magic == magic ? header.label : Label();
+}
+
 bool has_later_format(const Pinned& image) {
   if (image.size() < sizeof(Header)) return false;
   const auto header = wire::load<Header>(image.as<std::byte>());

@@ -64,6 +64,8 @@ Pinned make_image(
     const Label& label, PartId part, std::span<const SavedBlock> blocks,
     const std::function<void()>& before_piece = [] {});
 
+/// What the first `empty_image_bytes` of an image say, unchecked. All zeros if it is none.
+Label claimed_label(const Pinned& beginning);
 bool has_later_format(const Pinned& image);
 /// Checks every byte. Throws `bad_checkpoint`, with `source` in the message, if one is wrong.
 Contents read_image(const Pinned& image, std::string_view source);

@@ -136,6 +136,8 @@ Survey SharedFolder::locate(Group& group) {
            "{} holds the checkpoints of two jobs that began apart, {} and {}: remove one of them",
            path_.string(), found.newest.name(), found.rival.name());
     }
+    if (!found.unreadable.empty() && !is_own(found, group))
+      throw Exception(ErrorCode::bad_checkpoint, found.unreadable);
     // Its writer may have died before it flushed the name. A backup may refuse a flush.
     if (found.newest.number > 0 && group.leads())
       on_disk([](const Folder& folder, Errand&) { error_of([&] { folder.flush(); }); });

@@ -196,6 +196,39 @@ TEST_F(InAFolder, BackupsOfTwoHistoriesAreRefusedAndKept) {
   EXPECT_EQ(attempts(), 2);
 }
 
+TEST_F(InAFolder, AnOlderCheckpointWhoseSealCannotBeReadIsNamedAndKept) {
+  const CheckpointOptions backup{folder_.path() / "backup", options_.subject};
+  Job(2, backup).start_and_save(90);
+  const fs::path seal = fs::directory_iterator(backup.folder)->path() / "sealed";
+  fs::remove(seal);
+  fs::create_directories(seal / "unreadable");
+  Job job(2, options_);
+  job.start_and_save(10);
+  EXPECT_THAT(job.save(20), all_succeed());
+  fs::copy(backup.folder, options_.folder, fs::copy_options::recursive);
+  EXPECT_THAT(Job(2, options_).restore(), all_refuse("cannot read"));
+  EXPECT_THAT(job.save(30), all_succeed());
+  EXPECT_EQ(attempts(), 2);
+}
+
+TEST_F(InAFolder, ABackupThatHasOnlyTheDraftOfALaterSaveIsNotFresh) {
+  {
+    Job job(2, options_);
+    job.start_and_save(10);
+    EXPECT_THAT(job.save(20), all_succeed());
+  }
+  const fs::path published = file("sealed").parent_path();
+  const std::string name = published.filename();
+  const fs::path draft = published.parent_path() / ("checkpoint-0" + name.substr(name.rfind('-')));
+  fs::rename(published, draft);
+  EXPECT_THAT(Job(2, options_).restore(), all_refuse("rename it to " + name));
+  fs::remove(draft / "sealed");
+  Job job(2, options_);
+  EXPECT_THAT(job.restore(), all_refuse("the checkpoint before it is missing"));
+  EXPECT_THAT(job.save(1), all_succeed());
+  Job(2, options_).expect_to_resume_from(1);
+}
+
 TEST_F(InAFolder, ARelativePathStaysWhereItWas) {
   const fs::path before = fs::current_path();
   fs::current_path(folder_.path());

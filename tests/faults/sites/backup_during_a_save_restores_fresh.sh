@@ -2,7 +2,6 @@
 # A model-made test of "`fresh` means that no member sees any sign of one". A slow `tar` backs up a running job's folder, and
 # begins as a save is about to be published. It gets that checkpoint whole and sealed, under its draft's name, and warns that
 # the older one has gone. A job on that backup must resume, or fail. CONTROL: `tar` begins after the save.
-# Known issue: gave fresh
 source "$(dirname "$0")/../user/lib.sh"
 build ../user/wave -O2 -lm
 export WAVE_PARTS=2 WAVE_SAVE=1 WAVE_FOLDER=run

@@ -2,7 +2,6 @@
 # A model-made test of "nothing deletes it but `finish`, or a later checkpoint of the same history". Merged backups hold an old
 # run's checkpoint, with a high number, and a newer run's. Opening the newer one's seal fails with an I/O error during one job.
 # That job must be refused, and delete nothing. CONTROL: no error.
-# Known issue: deleted the newer
 source "$(dirname "$0")/../user/lib.sh"
 build ../user/wave -O2 -lm
 export WAVE_PARTS=2 WAVE_ROWS=4 WAVE_WIDTH=64
