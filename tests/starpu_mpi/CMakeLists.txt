@@ -73,7 +73,8 @@ if(starpu_mpi_VERSION VERSION_LESS 1.4)
   starpu_mpi_mixed(barrier_waits_for_a_member_in_mpi)
 endif()
 starpu_mpi_mixed(forgotten_first_receive "from rank 0 on tag 1.*Exit code: +1")
-starpu_mpi_mixed(forgotten_send "whose other half rank 0 has not posted")
+# Rank 1 may hear that rank 0 has left before its own shutdown goes on.
+starpu_mpi_mixed(forgotten_send "rank 0 has (not posted|left without sending)")
 starpu_mpi_mixed(more_than_the_budget)
 starpu_mpi_test(ranks_share_the_largest_budget $<TARGET_FILE:starpu_mpi_mixed> more_than_the_budget)
 set_tests_properties(StarPuMpi.ranks_share_the_largest_budget PROPERTIES PROCESSORS 2
