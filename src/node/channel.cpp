@@ -175,8 +175,10 @@ Callback begin_work(const Channel& channel, Callback callback, bool holds_drains
     if (done.ok()) return callback(std::move(done));
     if (calls_for_next_view(done.error.code)) bootstrap::leave_note(bootstrap::Note::lost_a_peer);
     // A collective's failure can come with the success of its last step.
-    tell_of_failure(awaited ? nullptr : loop.unheard_failures(), id,
-                    [&] { callback(std::move(done)); });
+    const bool may_be_kept = !awaited && done.error.code != ErrorCode::cancelled;
+    tell_of_failure(
+        may_be_kept ? untold_of(loop.unheard_failures(), done.error) : protocol::Untold(),
+        LeftTo::a_drain_or_the_end, id, [&] { callback(std::move(done)); });
   };
   return Waking(sleeper, std::move(end_work));
 }
@@ -187,9 +189,8 @@ Function<void()> telling_of(const Channel& channel, const Error& failure, Functi
     untold = {Inside::core_of(channel)->loop.unheard_failures(),
               protocol::make_cause(failure.code, failure.message)};
   }
-  return [untold = std::move(untold), job = std::move(job)]() mutable {
-    untold = {};
-    with_one_exit([&] { job(); });
+  return [untold = std::move(untold), id = channel.id(), job = std::move(job)]() mutable {
+    tell_of_failure(std::move(untold), LeftTo::nobody, id, [&] { job(); });
   };
 }
 

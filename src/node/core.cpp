@@ -16,6 +16,7 @@
 #include "node/exit_check.hpp"
 #include "node/exit_turn.hpp"
 #include "node/keeper_relays.hpp"
+#include "node/unawaited.hpp"
 #include "os/affinity.hpp"
 #include "os/elapsed_clock.hpp"
 #include "protocol/base/resumer.hpp"
@@ -271,17 +272,23 @@ void Core::refuse(Callback callback, Completion result, ErrorCode code, std::str
   }
   const auto alive = shared_from_this();
   const protocol::CauseRef cause = protocol::make_cause(code, message);
-  if (const auto awaited = protocol::Resumer::state_of(callback))
-    awaited->keep(keep_failure(loop.unheard_failures(), {.tally = {is_send ? 1U : 0U, cause}}));
+  const auto awaited = protocol::Resumer::state_of(callback);
+  if (awaited) {
+    const bool must_be_heard = is_send || protocol::is_more_than_an_ended_wait(code, 0);
+    protocol::Untold held(loop.unheard_failures(), must_be_heard ? cause : nullptr);
+    awaited->keep(std::move(held).keep(cause, {{is_send ? 1U : 0U, cause}}));
+  }
   protocol::Untold untold(loop.unheard_failures(), cause);
   result.error = {code, std::move(message)};
   result.delivery = Delivery::not_delivered;
   result.ready_at = Clock::now();
-  queue->push(Batch(Job::from([callback = std::move(callback), result = std::move(result),
-                               untold = std::move(untold)]() mutable {
-    untold = {};
-    with_one_exit([&] { callback(std::move(result)); });
-  })));
+  queue->push(Batch(
+      Job::from([callback = std::move(callback), result = std::move(result),
+                 untold = std::move(untold), is_kept = awaited != nullptr, is_send]() mutable {
+        if (is_kept) untold = {};
+        tell_of_failure(std::move(untold), is_send ? LeftTo::a_drain_or_the_end : LeftTo::a_drain,
+                        0, [&] { callback(std::move(result)); });
+      })));
 }
 
 Draft Core::allocate(Operation::Kind kind, Callback& callback) {

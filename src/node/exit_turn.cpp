@@ -80,8 +80,10 @@ void call_back_with_one_exit(protocol::Operation& operation) {
     bootstrap::leave_note(bootstrap::Note::lost_a_peer);
   if (!operation.failure || !operation.callback) return protocol::Operation::call_back(operation);
   // With no callback, a receive's failure would not end the process either.
-  const bool is_receive = operation.kind == protocol::Operation::Kind::receive;
-  tell_of_failure(is_receive ? nullptr : operation.untold.among(), operation.channel,
+  const bool is_fatal =
+      operation.kind != protocol::Operation::Kind::receive && operation.untold.must_be_heard();
+  tell_of_failure(std::move(operation.untold),
+                  is_fatal ? LeftTo::a_drain_or_the_end : LeftTo::a_drain, operation.channel,
                   [&] { protocol::Operation::call_back(operation); });
 }
 

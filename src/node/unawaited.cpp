@@ -14,23 +14,34 @@ namespace landfall::detail {
 namespace {
 
 struct Teller {
-  std::shared_ptr<protocol::UnheardFailures> unheard;
+  protocol::Untold untold;
+  LeftTo left_to;
   ChannelId channel;
 };
 
-thread_local const Teller* origin_of_callback = nullptr;
+thread_local Teller* origin_of_callback = nullptr;
 
 /// It is out of line, since a scheduler may resume a callback on another thread.
-[[gnu::noinline]] const Teller* exchange_origin(const Teller* origin) {
+[[gnu::noinline]] Teller* exchange_origin(Teller* origin) {
   return std::exchange(origin_of_callback, origin);
+}
+
+Function<void()> keep(Teller& teller, const Error& failure) {
+  const protocol::AllocationScope scope(true);
+  const protocol::CauseRef cause = protocol::make_cause(failure.code, failure.message);
+  protocol::UnheardFailures::Tally tally;
+  if (teller.left_to != LeftTo::nobody)
+    tally = {teller.left_to == LeftTo::a_drain_or_the_end ? 1U : 0U, cause};
+  return std::move(teller.untold).keep(cause, {tally, protocol::view_of(teller.channel)});
 }
 
 }  // namespace
 
-void tell_of_failure(std::shared_ptr<protocol::UnheardFailures> unheard, ChannelId channel,
+void tell_of_failure(protocol::Untold untold, LeftTo left_to, ChannelId channel,
                      absl::FunctionRef<void()> call_back) {
-  const Teller origin{std::move(unheard), channel};
+  Teller origin{std::move(untold), left_to, channel};
   with_one_exit([&] {
+    origin.untold.tell();
     exchange_origin(&origin);
     call_back();
   });
@@ -39,10 +50,14 @@ void tell_of_failure(std::shared_ptr<protocol::UnheardFailures> unheard, Channel
 
 Function<void()> keep_as_a_send(std::shared_ptr<protocol::UnheardFailures> unheard,
                                 ChannelId channel, const Error& failure) {
+  Teller teller{untold_of(std::move(unheard), failure), LeftTo::a_drain_or_the_end, channel};
+  return keep(teller, failure);
+}
+
+protocol::Untold untold_of(std::shared_ptr<protocol::UnheardFailures> unheard,
+                           const Error& failure) {
   const protocol::AllocationScope scope(true);
-  return protocol::keep_failure(std::move(unheard),
-                                {.tally = {1, protocol::make_cause(failure.code, failure.message)},
-                                 .view = protocol::view_of(channel)});
+  return {std::move(unheard), protocol::make_cause(failure.code, failure.message)};
 }
 
 void forget_origin() { exchange_origin(nullptr); }
@@ -54,9 +69,12 @@ namespace landfall {
 using namespace detail;
 
 Function<void()> keep_unheard(const Error& failure) {
-  const Teller* const origin = exchange_origin(nullptr);
-  if (origin == nullptr || !origin->unheard || failure.code == ErrorCode::cancelled) return {};
-  return keep_as_a_send(origin->unheard, origin->channel, failure);
+  Teller* const origin = exchange_origin(nullptr);
+  return origin != nullptr && origin->untold ? keep(*origin, failure) : Function<void()>();
+}
+
+bool close_reports_this_failure() {
+  return origin_of_callback != nullptr && origin_of_callback->left_to == LeftTo::a_drain_or_the_end;
 }
 
 void disown(OperationId operation) noexcept try {

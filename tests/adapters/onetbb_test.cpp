@@ -222,6 +222,18 @@ TEST_P(OneTbbFailedSend, GoesToADrainIfACancelDropsTheTaskThatHasTakenIt) {
   EXPECT_EQ(fail_the_send(), ErrorCode::too_large);
 }
 
+TEST_P(OneTbbFailedSend, GoesToADrainIfItStaysInABufferOfACancelledGraph) {
+  auto buffer = std::make_unique<tbb::flow::queue_node<Completion>>(graph);
+  post_with({buffer.get()});
+  graph.cancel();
+  ErrorCode reported = fail_the_send();
+  if (GetParam()) {
+    buffer.reset();
+    reported = block_on([](Callback done) { node->drain(std::move(done)); }).error.code;
+  }
+  EXPECT_EQ(reported, ErrorCode::too_large);
+}
+
 TEST_P(OneTbbFailedSend, IsHeardByANodeThatChecksItAndThenCancels) {
   post_with({&check});
   on_check = [&](const Completion& done) {

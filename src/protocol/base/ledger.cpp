@@ -91,30 +91,40 @@ void Ledger::note_failure(Operation& operation) {
       awaited && operation.by_age.is_linked()) {
     if (operation.failure->code == ErrorCode::cancelled ||
         (is_reporting_ && !awaited->is_dropped()))
-      return keep_for(*awaited, operation);
+      return awaited->keep(keep_failure_of(operation));
     has_listener = false;
   } else if (operation.callback.target<Disowned>() != nullptr) {
-    has_listener = operation.failure->code == ErrorCode::cancelled;
+    if (operation.failure->code == ErrorCode::cancelled) {
+      if (Function<void()> leave = keep_failure_of(operation)) leave();
+      return;
+    }
+    has_listener = false;
   }
   if (!has_listener && operation.by_age.is_linked()) {
     if (CauseRef& error = error_of_drain_after(operation.order, view != 0); !error)
       error = failure_of(operation, *operation.failure);
   }
   if (has_listener && is_reporting_) {
-    if (must_be_heard(operation)) operation.untold = {unheard_, operation.failure};
+    operation.untold = untold_of(operation, operation.failure);
   } else if (operation.kind == Kind::send) {
     note_unheard(operation, *operation.failure);
   }
 }
 
-void Ledger::keep_for(detail::Awaited& awaited, const Operation& operation) {
+Untold Ledger::untold_of(const Operation& operation, const CauseRef& cause) const {
   const bool is_cancelled = operation.failure->code == ErrorCode::cancelled;
   // Whoever cancels an operation and then walks away has no question left.
-  if (is_cancelled && operation.is_named_in_cancel) return;
-  awaited.keep(keep_failure(unheard_, {.tally = {operation.kind == Kind::send ? 1U : 0U,
-                                                 failure_of(operation, *operation.failure)},
-                                       .view = view_of(operation.channel),
-                                       .excusable_id = is_cancelled ? operation.id : 0}));
+  if (is_cancelled && operation.is_named_in_cancel) return {};
+  if (operation.kind != Kind::send && operation.kind != Kind::receive) return {};
+  return {unheard_, must_be_heard(operation) ? cause : nullptr, is_cancelled ? operation.id : 0};
+}
+
+Function<void()> Ledger::keep_failure_of(const Operation& operation) const {
+  const CauseRef cause = failure_of(operation, *operation.failure);
+  Untold untold = untold_of(operation, cause);
+  if (!untold) return {};
+  return std::move(untold).keep(
+      cause, {{operation.kind == Kind::send ? 1U : 0U, cause}, view_of(operation.channel)});
 }
 
 void Ledger::refuse(Operation& operation) {
@@ -266,11 +276,13 @@ void Ledger::complete_drains() {
     Operation& drain = *drains_.front();
     drains_.pop_front();
     if (!drain.failure && has_any_before(holds_, drain)) drain.failure = holds_end_;
-    if (is_reporting_ && unheard_->report_by(drains_completed_, drain.failure)) {
+    const bool is_fatal = is_reporting_ && unheard_->report_by(drains_completed_, drain.failure);
+    if (is_reporting_ && drain.failure) {
+      Untold untold(unheard_, is_fatal ? drain.failure : nullptr);
       if (const auto awaited = Resumer::state_of(drain.callback)) {
-        awaited->keep(keep_failure(unheard_, {.tally = {1, drain.failure}}));
+        awaited->keep(std::move(untold).keep(drain.failure, {{is_fatal ? 1U : 0U, drain.failure}}));
       } else {
-        drain.untold = {unheard_, drain.failure};
+        drain.untold = std::move(untold);
       }
     }
     ++drains_completed_;

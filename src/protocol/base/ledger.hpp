@@ -137,7 +137,9 @@ class Ledger {
   [[nodiscard]] std::size_t drains_before(std::uint64_t order) const;
   void note_unheard(const Operation& send, const Cause& cause);
   void note_failure(Operation& operation);
-  void keep_for(detail::Awaited& awaited, const Operation& operation);
+  // These are empty if nobody need hear of the operation's failure.
+  [[nodiscard]] Untold untold_of(const Operation& operation, const CauseRef& cause) const;
+  [[nodiscard]] Function<void()> keep_failure_of(const Operation& operation) const;
   CauseRef& error_of_drain_after(std::uint64_t order, bool is_in_a_view = false);
 
   AgeList pending_;

@@ -47,33 +47,62 @@ UnheardFailures::Tally UnheardFailures::take() {
   return all;
 }
 
-void UnheardFailures::leave(const Kept& failure) {
-  const AllocationScope scope(true);  // A destructor calls this.
+UnheardFailures::Tally UnheardFailures::untold() {
   const std::lock_guard lock(mutex_);
-  if (failure.view != 0 && failure.view < present_view_) return;
-  if (failure.excusable_id == 0) {
-    merge(by_drain_[{next_drain, failure.view != 0}], failure.tally);
-  } else if (held_excusables_.contains(failure.excusable_id)) {
-    left_excusables_.emplace(failure.excusable_id, failure);
+  Tally all = untold_;
+  for (const auto& [id, cause] : held_excusables_) {
+    if (cause) merge(all, {1, cause});
+  }
+  return all;
+}
+
+Untold::Untold(std::shared_ptr<UnheardFailures> among, const CauseRef& cause,
+               std::uint64_t excusable_id)
+    : among_(std::move(among)), excusable_id_(excusable_id), must_be_heard_(cause != nullptr) {
+  if (excusable_id != 0) {
+    const std::lock_guard lock(among_->mutex_);
+    among_->held_excusables_.try_emplace(excusable_id);
+  }
+  count(cause);
+}
+
+void Untold::tell() { count(nullptr); }
+
+Function<void()> Untold::keep(const CauseRef& cause, UnheardFailures::Kept failure) && {
+  count(cause);
+  return [untold = std::move(*this), failure = std::move(failure)] { untold.leave(failure); };
+}
+
+void Untold::count(const CauseRef& cause) {
+  const bool counts = must_be_heard_ && cause != nullptr;
+  if (!among_ || std::exchange(is_counted_, counts) == counts) return;
+  const std::lock_guard lock(among_->mutex_);
+  if (excusable_id_ != 0) {
+    const auto held = among_->held_excusables_.find(excusable_id_);
+    if (held != among_->held_excusables_.end()) held->second = cause;
+  } else if (counts) {
+    among_->untold_ = {among_->untold_.sends + 1, cause};
+  } else {
+    --among_->untold_.sends;
   }
 }
 
-Function<void()> keep_failure(std::shared_ptr<UnheardFailures> among,
-                              UnheardFailures::Kept failure) {
-  const std::uint64_t id = failure.excusable_id;
-  if (id != 0) {
-    const std::lock_guard lock(among->mutex_);
-    among->held_excusables_.insert(id);
+void Untold::leave(const UnheardFailures::Kept& failure) const {
+  const AllocationScope scope(true);  // A destructor calls this.
+  const std::lock_guard lock(among_->mutex_);
+  if (failure.view != 0 && failure.view < among_->present_view_) return;
+  if (excusable_id_ == 0) {
+    merge(among_->by_drain_[{UnheardFailures::next_drain, failure.view != 0}], failure.tally);
+  } else if (among_->held_excusables_.contains(excusable_id_)) {
+    among_->left_excusables_.emplace(excusable_id_, failure);
   }
-  Untold untold =
-      failure.tally.sends > 0 && id == 0 ? Untold(among, failure.tally.first) : Untold();
-  UnheardFailures* const all = among.get();
-  auto let_go = [among = std::move(among), id](UnheardFailures*) {
-    const std::lock_guard lock(among->mutex_);
-    among->held_excusables_.erase(id);
-  };
-  return [held = std::unique_ptr<UnheardFailures, decltype(let_go)>(all, std::move(let_go)),
-          untold = std::move(untold), failure = std::move(failure)] { held->leave(failure); };
+}
+
+void Untold::end() {
+  tell();
+  if (excusable_id_ == 0) return;
+  const std::lock_guard lock(among_->mutex_);
+  among_->held_excusables_.erase(excusable_id_);
 }
 
 bool is_more_than_an_ended_wait(ErrorCode code, ChannelId channel) {

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
-#include <set>
 
 #include "landfall/function.hpp"
 #include "landfall/types.hpp"
@@ -23,12 +22,10 @@ class UnheardFailures {
     CauseRef first{};         ///< Null if there are none.
   };
 
-  /// A failure that a `Pending` holds.
+  /// A failure that a callback has only stored, as that of a `Pending` does.
   struct Kept {
     Tally tally;  ///< With no `sends`, as for a receive, only a drain reports it.
     std::uint64_t view = 0;
-    /// Of an operation that was cancelled with an earlier one. The program may yet cancel it too.
-    std::uint64_t excusable_id = 0;
   };
 
   /// In place of a drain's number: whichever completes next.
@@ -52,54 +49,60 @@ class UnheardFailures {
   /// Those with no callback. The caller must report them. It allocates nothing.
   Tally take();
 
-  /// Those for which an `Untold` exists, with the cause of the latest.
-  Tally untold() {
-    const std::lock_guard lock(mutex_);
-    return untold_;
-  }
+  /// Those that an `Untold` counts, with the cause of the latest.
+  Tally untold();
 
  private:
   friend class Untold;
-  friend Function<void()> keep_failure(std::shared_ptr<UnheardFailures> among, Kept failure);
-
-  void leave(const Kept& failure);
 
   std::mutex mutex_;
   std::map<std::pair<std::uint64_t, bool>, Tally> by_drain_;
-  std::set<std::uint64_t> held_excusables_;
+  std::map<std::uint64_t, CauseRef> held_excusables_;  ///< With a cause while they count.
   std::map<std::uint64_t, Kept> left_excusables_;
   std::uint64_t present_view_ = 0;
   Tally untold_;
 };
 
-/// Counts a failure as on its way to the program, for as long as it lives. It allocates nothing.
+/// Counts a failure as on its way to the program, for as long as it lives.
 class Untold {
  public:
   Untold() = default;
-  Untold(std::shared_ptr<UnheardFailures> among, const CauseRef& cause) : among_(std::move(among)) {
-    const std::lock_guard lock(among_->mutex_);
-    among_->untold_ = {among_->untold_.sends + 1, cause};
-  }
+  /// With a null `cause`, the process may exit without hearing of it. `excusable_id` is that of an
+  /// operation that was cancelled with an earlier one, which the program may yet cancel too.
+  /// Without one, it allocates nothing.
+  Untold(std::shared_ptr<UnheardFailures> among, const CauseRef& cause,
+         std::uint64_t excusable_id = 0);
   Untold(Untold&&) = default;
   Untold& operator=(Untold&& other) noexcept {
     among_.swap(other.among_);
+    std::swap(excusable_id_, other.excusable_id_);
+    std::swap(must_be_heard_, other.must_be_heard_);
+    std::swap(is_counted_, other.is_counted_);
     return *this;
   }
   ~Untold() {
-    if (!among_) return;
-    const std::lock_guard lock(among_->mutex_);
-    --among_->untold_.sends;
+    if (among_) end();
   }
 
-  [[nodiscard]] const std::shared_ptr<UnheardFailures>& among() const { return among_; }
+  explicit operator bool() const { return among_ != nullptr; }
+
+  [[nodiscard]] bool must_be_heard() const { return must_be_heard_; }
+
+  /// Its callback starts, so it no longer counts.
+  void tell();
+  /// It counts until the result is destroyed. Calling the result leaves it to the next drain.
+  Function<void()> keep(const CauseRef& cause, UnheardFailures::Kept failure) &&;
 
  private:
-  std::shared_ptr<UnheardFailures> among_;
-};
+  void count(const CauseRef& cause);
+  void leave(const UnheardFailures::Kept& failure) const;
+  void end();
 
-/// It is untold until the result is destroyed. Calling the result leaves it to the next drain.
-Function<void()> keep_failure(std::shared_ptr<UnheardFailures> among,
-                              UnheardFailures::Kept failure);
+  std::shared_ptr<UnheardFailures> among_;
+  std::uint64_t excusable_id_ = 0;
+  bool must_be_heard_ = false;
+  bool is_counted_ = false;
+};
 
 /// For a receive or a get. A program may exit with those pending, so it need not hear that one has
 /// merely stopped waiting. That is also what the loss of a member means in a view.

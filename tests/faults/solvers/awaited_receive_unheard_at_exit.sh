@@ -2,7 +2,6 @@
 # M15: a model-made test of exit(0) after an async_receive has failed with too_large. Its coroutine
 # waits for the busy worker, or its Pending is held and has not been awaited.
 # CONTROL=1 gives the receive a plain callback, which waits for the busy worker.
-# Known issue: the status is 0
 source "$(dirname "$0")/../core/lib.sh"
 build last_words
 silent=

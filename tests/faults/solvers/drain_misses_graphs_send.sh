@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # M13: a model-made test of a drain that waits for the send of a SendNode with no successor, when
 # its receiver leaves. CONTROL=1 posts a plain send with no callback.
-# Known issue: the drain succeeded
 source "$(dirname "$0")/../core/lib.sh"
 build graph_sends -ltbb
 job 30 2 ./graph_sends leave

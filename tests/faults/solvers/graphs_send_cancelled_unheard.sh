@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # M13: a model-made test of a SendNode with no successor, whose send is cancelled along with an
 # earlier one. CONTROL=1 posts a plain send with no callback.
-# Known issue: nothing reported
 source "$(dirname "$0")/../core/lib.sh"
 build graph_sends -ltbb
 job 30 2 ./graph_sends cancel

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A5: a model-made test of OpenMP tasks that use the captures of a subscription's handler, or of an
 # offer handler, which is cancelled after its last message. CONTROL=1 does not cancel it.
-# Known issue: tasks read freed captures
 source "$(dirname "$0")/../core/lib.sh"
 build handler_tasks -fopenmp
 wrong=

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # M13: a model-made test of dropped Pendings with wrapped callbacks: a send that is cancelled along
 # with an earlier one, and a receive that has failed. CONTROL=1 does not wrap them.
-# Known issue: the drains give
 source "$(dirname "$0")/../core/lib.sh"
 build wrapped_work
 job 30 2 ./wrapped_work

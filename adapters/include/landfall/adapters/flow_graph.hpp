@@ -5,9 +5,9 @@
 #include <oneapi/tbb/task_arena.h>
 
 #include <atomic>
+#include <concepts>
 #include <cstdio>
 #include <cstdlib>
-#include <functional>
 #include <memory>
 #include <utility>
 
@@ -33,68 +33,78 @@ inline tbb::task_group_context* context_of_this_task() {
   return tbb::this_task_arena::current_thread_index() >= 0 ? tbb::task::current_context() : nullptr;
 }
 
-/// A failed send. Unless the graph has heard of it, it goes to a drain when its last copy ends.
+/// A failed send, which goes to a drain unless the graph hears of it.
 ///
 /// A cancel drops messages that successors have taken, and oneTBB does not tell which. But a copy
 /// that ends in a task of the running graph was not dropped, and nor was one that has been checked.
-class FailedSend final : public landfall::detail::Witness::Listener,
-                         public std::enable_shared_from_this<FailedSend> {
+class FailedSend final : public landfall::detail::Witness::Listener {
  public:
-  FailedSend(Completion done, std::function<bool(const Completion&)> try_put,
-             Function<void()> leave_to_a_drain)
-      : done_(std::move(done)), try_put_(std::move(try_put)), leave_(std::move(leave_to_a_drain)) {}
-  ~FailedSend() {
-    if (!is_checked_ && may_be_dropped_) leave_();
+  explicit FailedSend(Function<void()> leave_to_a_drain) : leave_(std::move(leave_to_a_drain)) {}
+  ~FailedSend() { settle(/*is_heard=*/!has_left_the_graph_); }
+
+  /// Only the first call counts.
+  void settle(bool is_heard) {
+    if (is_settled_.exchange(true)) return;
+    if (!is_heard) leave_();
+    leave_ = {};
   }
 
-  /// `graph` is the context of the graph's tasks, if that is known.
-  void put(const tbb::task_group_context* graph) {
-    graph_ = graph;
-    const auto detach = [](Completion* own) { own->witness.report_to(nullptr); };
-    const std::unique_ptr<Completion, decltype(detach)> own(&done_);
-    own->witness.report_to(shared_from_this());
-    may_be_dropped_ = false;
-    if (!try_put_(*own)) may_be_dropped_ = true;
+  /// For the graph's context, and that of each copy's end. All should be the same.
+  void note(const tbb::task_group_context* context) {
+    const tbb::task_group_context* const earlier = context_.exchange(context);
+    if (context == nullptr || (earlier != nullptr && earlier != context))
+      has_left_the_graph_ = true;
   }
 
  private:
-  void handle_check() noexcept override {
-    if (!is_checked_.exchange(true)) leave_ = {};
-  }
+  void handle_check() noexcept override { settle(/*is_heard=*/true); }
   void handle_end_of_a_copy() noexcept override {
     tbb::task_group_context* const context = context_of_this_task();
-    if (context == nullptr || context != graph_ || context->is_group_execution_cancelled())
-      may_be_dropped_ = true;
+    if (context != nullptr && context->is_group_execution_cancelled()) settle(/*is_heard=*/false);
+    note(context);
   }
 
-  Completion done_;
-  std::function<bool(const Completion&)> try_put_;
   Function<void()> leave_;
-  const tbb::task_group_context* graph_ = nullptr;
-  std::atomic<bool> may_be_dropped_{true};
-  std::atomic<bool> is_checked_{false};
+  std::atomic<const tbb::task_group_context*> context_{nullptr};
+  std::atomic<bool> has_left_the_graph_{false};
+  std::atomic<bool> is_settled_{false};
 };
 
-/// Puts a failure out from a task of the graph, so that a cancelled graph does not take it at all.
-using Probe = tbb::flow::function_node<std::shared_ptr<FailedSend>>;
+/// Gets a copy of each failed send, which then ends in a task of the graph even if the others stay
+/// in buffers.
+using Probe = tbb::flow::function_node<Completion>;
 
+/// Without a `probe`, `graph` is taken for the context of the graph's tasks.
+void put_failure(auto& gateway, Completion done, Probe* probe,
+                 const tbb::task_group_context* graph) {
+  Function<void()> leave =
+      close_reports_this_failure() ? keep_unheard(done.error) : Function<void()>();
+  if (!leave) {
+    if (!gateway.try_put(done)) report_dropped(done.error);
+    return;
+  }
+  const auto failed = std::make_shared<FailedSend>(std::move(leave));
+  done.witness.report_to(failed);
+  probe != nullptr ? void(probe->try_put(done)) : failed->note(graph);
+  if (!gateway.try_put(done)) failed->settle(/*is_heard=*/false);
+  done.witness.report_to(nullptr);
+}
+
+/// `hold` ends once it is known whether a successor takes the completion.
 template <typename Gateway>
-Callback put_into(Gateway& gateway, Probe* probe) {
+Callback put_into(Gateway& gateway, Probe* probe, DrainHold hold) {
   const auto release = [](Gateway* reserved) { reserved->release_wait(); };
   gateway.reserve_wait();
   std::unique_ptr<Gateway, decltype(release)> reserved(&gateway, release);
   // A gateway does not tell its graph, but the body of its node is usually a task of it.
-  return [reserved = std::move(reserved), probe,
+  return [reserved = std::move(reserved), probe, hold = std::move(hold),
           graph = context_of_this_task()](const Completion& done) mutable {
-    const auto try_put = [to = reserved.get()](const Completion& own) { return to->try_put(own); };
     if (done.ok()) {
-      try_put(done);
-    } else if (Function<void()> leave = landfall::keep_unheard(done.error)) {
-      const auto failed = std::make_shared<FailedSend>(done, try_put, std::move(leave));
-      probe != nullptr ? void(probe->try_put(failed)) : failed->put(graph);
-    } else if (!try_put(done)) {
-      report_dropped(done.error);
+      reserved->try_put(done);
+    } else {
+      put_failure(*reserved, done, probe, graph);
     }
+    hold.release();
     reserved.reset();
   };
 }
@@ -109,7 +119,7 @@ Callback put_into(Gateway& gateway, Probe* probe) {
 /// process, unless a revoke, a cancel or a close caused it.
 template <typename Gateway>
 Callback put_into(Gateway& gateway) {
-  return detail::put_into(gateway, nullptr);
+  return detail::put_into(gateway, nullptr, {});
 }
 
 struct Send {
@@ -150,15 +160,16 @@ class TransferNode : public tbb::flow::async_node<Request, Completion> {
       : tbb::flow::async_node<Request, Completion>(
             graph, tbb::flow::unlimited,
             [channel, probe = probe_for(graph)](const Request& request, auto& gateway) noexcept {
-              request.post(channel, detail::put_into(gateway, probe.get()));
+              // Otherwise a drain could succeed before a send's failure has come back to it.
+              DrainHold hold = std::same_as<Request, Send> ? channel.hold_drains() : DrainHold();
+              request.post(channel, detail::put_into(gateway, probe.get(), std::move(hold)));
             }) {}
 
  private:
   static std::shared_ptr<detail::Probe> probe_for(tbb::flow::graph& graph) {
-    const auto put = [](const std::shared_ptr<detail::FailedSend>& failed) {
-      failed->put(tbb::task::current_context());
-    };
-    return std::make_shared<detail::Probe>(graph, tbb::flow::unlimited, put);
+    // It goes first, so that a later cancel does not pass for one that has dropped the failure.
+    return std::make_shared<detail::Probe>(
+        graph, tbb::flow::unlimited, [](const Completion&) {}, tbb::flow::node_priority_t{-1U});
   }
 };
 

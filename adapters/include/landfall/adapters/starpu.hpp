@@ -69,7 +69,7 @@ class Transfer final : Job {
     // Posts and acquires must have one order, or two threads' transfers could wait for each other.
     const std::lock_guard lock(submitting());
     transfer->operation_ = post([self = transfer.get()](Completion done) {
-      if (!done.ok()) self->unheard_ = keep_unheard(done.error);
+      if (!done.ok()) self->keep_until_run(done.error);
       self->done_ = std::move(done);
       if (--self->awaited_ == 0) self->run();
     });
@@ -83,6 +83,12 @@ class Transfer final : Job {
   Transfer(const Channel& channel, starpu_data_handle_t handle, Callback callback)
       : channel_(channel), handle_(handle), callback_(std::move(callback)) {}
 
+  /// The handle may never become ready, and the program has not heard of the failure until then.
+  void keep_until_run(const Error& failure) {
+    leave_unheard_ = keep_unheard(failure);
+    if (leave_unheard_ && !callback_) leave_unheard_();
+  }
+
   void supply_buffer() noexcept {
     channel_.supply_buffer(operation_, pieces_of<Buffer>(handle_));
     if (--awaited_ > 0) return;
@@ -92,8 +98,8 @@ class Transfer final : Job {
 
   void run() noexcept override {
     const std::unique_ptr<Transfer> self(this);
-    // These come first, since the callback may wait for a drain, or close the node.
-    if (callback_) unheard_ = {};
+    // These come first, since the callback may wait for a drain, or end the process.
+    if (callback_) leave_unheard_ = {};
     unfinished_.release();
     if (callback_) callback_(done_);
     if (!done_.ok() && !survives_failure_) end_process(done_.error);
@@ -110,7 +116,7 @@ class Transfer final : Job {
   DrainHold unfinished_ = channel_.hold_drains();
   OperationId operation_{};
   Completion done_;
-  Function<void()> unheard_;  ///< While it lives, `close` and the exit report the failure.
+  Function<void()> leave_unheard_;
   std::atomic<int> awaited_ = 2;
 };
 
