@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "landfall/view.hpp"
+
 namespace landfall::membership {
 namespace {
 
@@ -122,6 +124,7 @@ std::optional<Entry> Arbiter::commit() const {
     const wire::ViewReport& report = reporter.report;
     if (!report.commit || report.view != job_.view().number) continue;
     if (job_.has_committed(report.view, *report.commit)) continue;
+    if (*report.commit == final_commit && may_finish_ && !may_finish_(job_)) continue;
     Entry entry = entry_for_job(Entry::Kind::commit, *report.commit);
     entry.text = report.note;
     return entry;

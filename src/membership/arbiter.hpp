@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -19,13 +20,16 @@ Clock::duration idle_report_period(Rank job_size);
 /// Of a rank that reports, and whose last call has timed out.
 Clock::duration longest_silence(Rank job_size);
 
+using MayFinish = std::function<bool(const Job&)>;
+
 /// Decides, from the ranks' reports, whom one job retires, what it commits and when its next view
 /// begins. It makes no calls and reads no clock. tests/model/views.pml checks its rules.
 class Arbiter {
  public:
   /// `job` must outlive this object. No view begins with under `min_ranks` ranks, those that have
   /// closed included, while a retired one may yet be replaced.
-  explicit Arbiter(const Job& job, Rank min_ranks = 0) : job_(job), min_ranks_(min_ranks) {}
+  explicit Arbiter(const Job& job, Rank min_ranks = 0, MayFinish may_finish = {})
+      : job_(job), min_ranks_(min_ranks), may_finish_(std::move(may_finish)) {}
 
   /// `sender` is pledged to this keeper, and its copy of the log is a beginning of the keeper's.
   void take(const wire::Member& sender, wire::ViewReport report, Clock::time_point now);
@@ -101,6 +105,7 @@ class Arbiter {
 
   const Job& job_;
   Rank min_ranks_;
+  MayFinish may_finish_;
   bool is_stuck_ = false;
   std::uint64_t ended_view_ = 0;
   std::vector<Reporter> reporters_{job_.size()};

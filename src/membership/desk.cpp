@@ -38,7 +38,8 @@ Desk::Seat* Desk::seat_for(const wire::Run& run, Origin origin) {
     seats_.erase(known);
   }
   if (settings_.is_launchers) origin = Origin::launcher;
-  Seat seat{{*job, identity_, origin, settings_.is_own}, Arbiter(*job, settings_.min_ranks)};
+  Seat seat{{*job, identity_, origin, settings_.is_own},
+            Arbiter(*job, settings_.min_ranks, settings_.may_finish)};
   return &seats_.try_emplace(run, std::move(seat)).first->second;
 }
 

@@ -18,6 +18,7 @@ struct DeskSettings {
   bool is_launchers = false;
   Rank min_ranks = 0;
   OwnHost is_own = [](const wire::HostAddress&) { return false; };
+  MayFinish may_finish{};
 };
 
 /// All that a keeper does with the calls that it gets, without the sockets and the clock.

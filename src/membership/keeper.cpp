@@ -38,7 +38,8 @@ Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSet
       folder_(std::dynamic_pointer_cast<KeptFolder>(storage)),
       desk_(std::move(storage), bootstrap::random_value<std::uint64_t>() | 1,
             {settings.replacement_time, settings.is_launchers, settings.min_ranks,
-             std::bind_front(&bootstrap::Interfaces::owns, bootstrap::Interfaces())}) {
+             std::bind_front(&bootstrap::Interfaces::owns, bootstrap::Interfaces()),
+             settings.may_finish}) {
   if (retires_the_crashed_ || !is_launchers_) lifelines_.emplace();
   if (folder_ && !is_launchers_) requested_aborts_ = requested_aborts_in(launch_.job_dir);
   std::uint16_t port = settings.port;

@@ -26,6 +26,8 @@ struct KeeperSettings {
   bool is_launchers = false;
   /// No view begins with fewer ranks while a retired one may yet be replaced.
   Rank min_ranks = 0;
+  /// A final commit waits until this says yes. Empty: it need not wait.
+  MayFinish may_finish{};
 };
 
 /// Looks after the log of one launch. It serves the log to the ranks, decides their views, and

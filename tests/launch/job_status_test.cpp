@@ -61,6 +61,7 @@ class Story {
       if (word == "restarted") ending.remedy = Remedy::restarted;
       if (word == "left-out") ending.remedy = Remedy::left_out;
       if (word == "host-lost") ending.cause = Cause::host_lost;
+      if (word == "owes-output") ending.owes_output = true;
       if (word == "retired") ending.cause = Cause::retired;
       if (word == "by-launcher") ending.cause = Cause::launcher;
       if (word == "joined") ending.notes = bootstrap::Notes::parse("1");
@@ -103,6 +104,8 @@ TEST(JobStatus, IsZeroOnlyIfEveryFailureWasMadeUpFor) {
       // After it.
       {0, "join, view, done, exit 1 137 left-out"},
       {0, "join, view, done, exit 1 255 host-lost left-out"},
+      {255, "join, view, done, exit 1 255 host-lost owes-output left-out"},
+      {0, "join, view, exit 1 255 host-lost owes-output left-out, view, done"},
       {0, "join, view, done, exit 1 1 retired left-out"},
       {0, "stage, view, done, exit 1 137 restarted"},
       {255, "stage, view, done, exit 1 255 left-out"},

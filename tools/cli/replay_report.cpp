@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <fstream>
 
+#include "bootstrap/background.hpp"
 #include "launch/output_relay.hpp"
 #include "launch/system.hpp"
 
@@ -37,6 +38,12 @@ void secure_report(const std::string& text, const fs::path& folder) {
       !launch::is_all_written(file.get())) {
     throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
   }
+  // On another thread, since the errors may be held up like the report.
+  bootstrap::in_background("warn", {}, [path] {
+    const std::string line = "replay: the launcher has not confirmed the report, so a copy is in " +
+                             path.string() + '\n';
+    std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
+  }).wait_for(std::chrono::seconds(1));
 }
 
 void hand_over_report(const fs::path& outbox, const std::string& text) {

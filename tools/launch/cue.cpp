@@ -1,6 +1,7 @@
 #include "launch/cue.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -61,7 +62,9 @@ void Cue::forget_pulse() {
   last_pulse_.clear();
 }
 
-std::string Cue::own_pulse() const { return text_ + own_pulse_mark + '\n'; }
+std::string Cue::own_pulse() const { return line_with(own_pulse_mark); }
+
+std::string Cue::echo_mark(std::size_t number) { return fmt::format("echo{:04}", number % 10'000); }
 
 void Cue::take_marks(std::string& bytes, std::vector<std::string>& marks,
                      std::string& pulse) const {

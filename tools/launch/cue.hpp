@@ -33,6 +33,9 @@ class Cue {
   void forget_pulse();
   /// The launcher's own pulse. It is a cue too, so that a terminal's echo of it is not printed.
   [[nodiscard]] std::string own_pulse() const;
+  /// The mark of a cue that a host sends back on both of its rank's streams.
+  static std::string echo_mark(std::size_t number);
+  [[nodiscard]] std::string line_with(const std::string& mark) const { return text_ + mark + '\n'; }
   /// Takes it off the end of a line, which it may have interrupted. False if it is not there.
   bool strip(std::string& line) const;
   [[nodiscard]] bool is_echo(const std::string& line) const {

@@ -24,7 +24,7 @@ groups=$(awk '$1 == "+" { live[$2] } $1 == "-" { delete live[$2] }
 [ -z "$groups" ] || kill -s KILL -- $groups
 remove() {
   [ -z "$2" ] || {
-    find . -name 'checkpoint-*' -prune -o ! -type d -exec rm -f {} +
+    find . -name 'checkpoint-*' -prune -o ! -type d ! -name replay-report -exec rm -f {} +
     find . -mindepth 1 -type d ! -path '*/checkpoint-*' -empty -delete
   }
   rm -rf -- "$1" && { [ ! "$2" -ef . ] || rmdir -- "$2"; }
@@ -32,12 +32,14 @@ remove() {
 remove "$@" || { sleep 1; remove "$@"; } || [ -z "$2" ] || : >left-by-landfall
 )";
 
-/// Whether it holds only the checkpoints that an earlier launcher has left in a folder of its own.
+/// Whether it holds only the checkpoints and reports that an earlier launcher has left in a folder
+/// of its own.
 bool is_left_over(const fs::path& folder) {
   const fs::path mark = folder / "left-by-landfall";
   if (!exists(mark)) return false;
   for (fs::recursive_directory_iterator entry(folder), end; entry != end; ++entry) {
-    if (entry->path().filename().string().starts_with("checkpoint-")) {
+    const std::string name = entry->path().filename();
+    if (name.starts_with("checkpoint-") || name == "replay-report") {
       entry.disable_recursion_pending();
     } else if (!is_directory(entry->symlink_status()) && entry->path() != mark) {
       return false;

@@ -40,7 +40,7 @@ bool is_made_up_for(const Ending& ending, const History& log) {
   if (*ending.stage >= log.jobs().size()) return false;  // The log can no longer be read.
   const Job& stage = log.jobs()[*ending.stage];
   if (went_on_without(ending, stage)) return true;
-  if (stage.is_done()) return !ending.is_own_failure();
+  if (stage.is_done()) return !ending.is_own_failure() && !ending.owes_output;
   if (!was_restarted) return false;
   // Without views, only a script itself knows whether it had finished a stage that it skips.
   return stage.roster()[ending.rank].generation > ending.generation ||
@@ -128,9 +128,9 @@ JobStatus status_of(std::span<const Ending> endings, const History& log, const D
   for (const Ending& ending : endings) {
     if (ending.exit.ok() || is_made_up_for(ending, log)) continue;
     return {ending.exit.code,
-            fmt::format("the job never made up for the failure of rank {}, so its work may be "
+            fmt::format("the job never made up for the failure of rank {}, so its {} may be "
                         "missing",
-                        ending.rank)};
+                        ending.rank, ending.owes_output ? "output" : "work")};
   }
   const auto has_joined = [](const Ending& ending) { return ending.notes.has(Note::joined); };
   const bool has_no_job = log.jobs().empty() && std::ranges::none_of(endings, has_joined);

@@ -46,25 +46,29 @@ constexpr const char* servant =
     R"sh(is_stopped $children && return 0; done; done; return 1; }; )sh"
     // It must not outlive the keeper, whose number may soon be another's. Only that holds the pipe.
     // The pulses have a process of their own, since they wait while nobody reads the rank's errors.
-    R"sh(if [ -p "$folder/alive" ]; then )sh"
+    R"sh(speaker=; if [ -p "$folder/alive" ]; then )sh"
     R"sh(while :; do { read -r _ && read -r joined; } <"$folder/notes"; )sh"
     R"sh(is_stopped $rank && state=T || state=R; )sh"
-    R"sh(echo "landfall-end-${LANDFALL_LAUNCH}pulse00$state" >&4; sleep 1 4>&-; done 3<&- & )sh"
-    R"sh(speaker=$!; )sh"
-    R"sh({ read -r _ <&6; kill -s KILL $speaker; end; } 3<&- 4>&- & fi; exec 4>&-; )sh"
+    R"sh(echo "landfall-end-${LANDFALL_LAUNCH}pulse00$state" >&4; sleep 1 4>&-; done 3<&- 7>&- & )sh"
+    R"sh(speaker=$!; fi; )sh"
     // A restart opens this pipe, to end a process whose host has not seen its connection fail.
-    R"sh(true <"$folder/end" 3<&- && end 3<&- & )sh"
+    R"sh({ exec 3<&- 4>&- 7>&-; true <"$folder/end" && end; } & )sh"
     // Sleeps are counted, so that a pause of the whole host ends nothing. Until the trap is set,
     // this signal is ignored.
-    R"sh({ silence=0; trap silence=0 URG; while [ $silence -lt "$4" ]; do )sh"
+    R"sh({ exec 4>&- 7>&-; silence=0; trap silence=0 URG; while [ $silence -lt "$4" ]; do )sh"
     R"sh(silence=$((silence + 1)); sleep 1 || silence=0; done; end; } 3<&- & watchdog=$!; )sh"
     R"sh(echo $watchdog >"$folder/watchdog"; )sh"
-    R"sh({ while read -r order; do )sh"
-    R"sh(case $order in end_if_stopped) end_if_stopped;; landfall-end-*) kill -s URG $watchdog;; )sh"
+    R"sh({ exec 4>&- 7>&-; while read -r order; do )sh"
+    R"sh(case $order in landfall-end-*echo????) (echo "$order");; )sh"
+    R"sh(end_if_stopped) end_if_stopped;; landfall-end-*) kill -s URG $watchdog;; )sh"
     R"sh(written | refused) mv "$folder/notes.asked" "$folder/notes.$order";; )sh"
     R"sh(*" "*) echo "${order#* }" >>"$LANDFALL_MOVES";; )sh"
     R"sh(*) pass_on "$order";; esac; done; )sh"
-    R"sh(rm -r "$folder"; pass_on KILL; kill -s KILL 0; } <&3 &)sh";
+    R"sh(rm -r "$folder"; pass_on KILL; kill -s KILL 0; } <&3 | )sh"
+    // The echoes have a process of their own too.
+    R"sh(while read -r cue; do echo "$cue" >&4; echo "$cue" >&7; done 3<&- & echoer=$!; )sh"
+    R"sh(exec 3<&- 4>&- 7>&-; )sh"
+    R"sh([ "$speaker" ] && { read -r _ <&6; kill -s KILL $speaker $echoer; end; } &)sh";
 
 constexpr const char* script =
     R"sh(tag=.$LANDFALL_LAUNCH.$LANDFALL_RANK; cd "$1" && folder=$(mktemp -d --suffix="$tag") || exit; )sh"
@@ -89,7 +93,7 @@ constexpr const char* script =
     R"sh((exec 5>&-; read -r rank _ _ parent _ </proc/self/stat; [ "$parent" = $$ ] || rank=; )sh"
     R"sh((trap "" $caught; )sh"
     R"sh(setsid /bin/sh -c "$servant" landfall $$ "$rank" "$folder" "$silence" )sh"
-    R"sh(4>&2 >/dev/null 2>&1); )sh"
+    R"sh(4>&2 7>&1 >/dev/null 2>&1); )sh"
     R"sh(exec /bin/sh -c 'export LANDFALL_PID=$$; exec "$@"' landfall "$@" 3<&- 6<&-); )sh"
     R"sh(code=$?; trap "" $caught; )sh"
     R"sh(kill -s CONT 0; )sh"
@@ -147,7 +151,8 @@ std::optional<Exit> exit_in(const std::string& mark, unsigned restarts) {
   return exit;
 }
 
-bootstrap::Notes notes_in(const std::vector<std::string>& marks, unsigned restarts) {
+bootstrap::Notes notes_in(std::vector<std::string> marks, unsigned restarts) {
+  std::erase_if(marks, [](const std::string& mark) { return mark.starts_with("echo"); });
   for (std::size_t next = 1; next < marks.size(); ++next) {
     const std::string& mark = marks[next - 1];
     if (mark.starts_with("notes") && exit_in(marks[next], restarts))

@@ -11,9 +11,9 @@
 
 // The shell script that stands between ssh and a rank on another host. The secret, the hosts
 // file and the list of moves come on its standard input, so no command line shows them. Then come
-// orders, one a line: a signal's name, `end_if_stopped`, a receipt, a move or a pulse. It ends the
-// rank when the input ends, when no pulse has come for `longest_silence`, or when the rank is
-// restarted. It sends pulses of its own, as cues on standard error.
+// orders, one a line: a signal's name, `end_if_stopped`, a receipt, a move, an echo or a pulse. It
+// ends the rank when the input ends, when no pulse has come for `longest_silence`, or when the rank
+// is restarted. It sends pulses of its own, as cues on standard error.
 namespace landfall::launch::keeper {
 
 inline constexpr const char* end_if_stopped = "end_if_stopped";
@@ -32,7 +32,7 @@ std::string farewell(const std::string& launch);
 /// What that mark tells. Nothing if it is of another process, which may have outlived its ssh.
 std::optional<Exit> exit_in(const std::string& mark, unsigned restarts);
 /// The notes of that process, which come as the mark before its farewell on standard error.
-bootstrap::Notes notes_in(const std::vector<std::string>& marks, unsigned restarts);
+bootstrap::Notes notes_in(std::vector<std::string> marks, unsigned restarts);
 
 /// Prints `has_ended` once that rank of that launch has no process on this host.
 Command await_end(const std::string& launch, Rank rank);

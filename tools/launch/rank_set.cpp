@@ -154,6 +154,18 @@ std::string RankSet::last_pulse_of(Rank rank) const {
   return pulse;
 }
 
+void RankSet::ask_for_echo(Rank rank, std::size_t number) {
+  Slot& slot = slots_.at(rank);
+  slot.remote_input.write(slot.pipes.at(0).farewell->line_with(Cue::echo_mark(number)));
+}
+
+std::size_t RankSet::echoes_of(Rank rank, std::size_t number) const {
+  std::size_t count = 0;
+  for (const LabelledPipe& pipe : slots_.at(rank).pipes)
+    count += std::ranges::count(pipe.farewell->marks(pipe.path), Cue::echo_mark(number));
+  return count;
+}
+
 void RankSet::end_if_stopped(Rank rank) {
   slots_.at(rank).remote_input.write(fmt::format("{}\n", keeper::end_if_stopped));
 }

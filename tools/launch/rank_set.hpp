@@ -71,6 +71,9 @@ class RankSet {
   void send_pulse(Rank rank);
   /// The mark of the last one from the present process's host. Empty before the first.
   [[nodiscard]] std::string last_pulse_of(Rank rank) const;
+  /// See `OutputGate`.
+  void ask_for_echo(Rank rank, std::size_t number);
+  [[nodiscard]] std::size_t echoes_of(Rank rank, std::size_t number) const;
   /// Has a remote rank killed if its own host finds it stopped.
   void end_if_stopped(Rank rank);
   /// Has the keeper of a remote rank that has ended clean up, as it does when ssh exits.

@@ -221,11 +221,13 @@ int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery) {
   raise_descriptor_limit();
   const Guardian guardian(spec.job_dir);
   RemoteFolder folder(guardian.job_dir(), {slots.begin(), slots.begin() + size}, secret);
+  const auto gate = std::make_shared<OutputGate>();
   LaunchLog log({.secret_file = folder.secret_file(), .job_id = id_of(launch)},
                 {.port = spec.keeper_port,
                  .replacement_time = recovery.replacement_time(),
                  .is_launchers = true,
-                 .min_ranks = recovery.min_ranks});
+                 .min_ranks = recovery.min_ranks,
+                 .may_finish = std::bind_front(&OutputGate::may_finish, gate)});
   folder.name_job(log.address(), id_of(launch));
 
   Environment environment = spec.environment;
@@ -267,6 +269,7 @@ int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery) {
               .location = {{"LANDFALL_JOB_DIR", guardian.job_dir()}, {"LANDFALL_HOSTS", ""}},
               .log = &log,
               .hosts = ways_to_hosts(spec, slots, launch, agents.get()),
+              .gate = gate.get(),
               .on_roster = [&](const membership::Roster& roster) { folder.follow(roster, slots); },
               .move_to_spare = move_to_spare});
 }

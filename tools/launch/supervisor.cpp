@@ -41,6 +41,7 @@ class Supervisor {
       : ranks_(ranks),
         start_(supervision.start),
         log_(supervision.log),
+        gate_(supervision.gate),
         move_to_spare_(supervision.move_to_spare),
         on_roster_(supervision.on_roster),
         recovery_(supervision.recovery),
@@ -69,6 +70,10 @@ class Supervisor {
       }
       if (log_ != nullptr)
         wake_at = std::min(Clock::now() + log_period, wake_at.value_or(Clock::time_point::max()));
+      if (gate_ != nullptr) {
+        wake_at =
+            std::min(gate_->look_after(ranks_, live_), wake_at.value_or(Clock::time_point::max()));
+      }
       ranks_.pass_on_receipts();
       if (!ranks_.flush_inputs()) wake_at = Clock::now() + pause_for_input;
       for (const int number : signals_.take(wake_at)) handle_signal(number);
@@ -402,6 +407,7 @@ class Supervisor {
 
   void handle_exit(Ending end) {
     if (interrupted_by_ != 0 || phase_ > Phase::reporting) end.cause = Cause::launcher;
+    end.owes_output = gate_ != nullptr && !end.exit.ok() && gate_->is_owed_output(ranks_, end.rank);
     if (!end.exit.ok() && phase_ == Phase::running) end.remedy = recover_from(end);
     endings_.push_back(end);
     if (end.remedy != Remedy::none) return;
@@ -482,6 +488,7 @@ class Supervisor {
   RankSet& ranks_;
   std::function<void(Rank)> start_;
   LaunchLog* log_;
+  OutputGate* gate_;
   std::function<std::optional<std::string>(Rank, bool)> move_to_spare_;
   std::function<void(const membership::Roster&)> on_roster_;
   std::pair<const membership::Job*, std::uint64_t> told_roster_;

@@ -4,6 +4,7 @@
 
 #include "launch/end_watch.hpp"
 #include "launch/launch_log.hpp"
+#include "launch/output_gate.hpp"
 #include "launch/rank_set.hpp"
 #include "launch/recovery.hpp"
 
@@ -19,6 +20,7 @@ struct Supervision {
   /// Where the ends of ranks are entered, if anywhere. A recovery needs one.
   LaunchLog* log = nullptr;
   std::optional<Hosts> hosts{};  ///< For ranks on other hosts.
+  OutputGate* gate = nullptr;    ///< The same.
   /// Called when the newest stage's ranks have changed.
   std::function<void(const membership::Roster&)> on_roster{};
   /// Has the rank's next process start on a spare host, and names that. Empty if none is left.

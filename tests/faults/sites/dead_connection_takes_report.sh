@@ -2,7 +2,6 @@
 # A model-made test of "status 0 means that the work was done", with the manual's `run --hosts --restart -- landfall replay`.
 # The ssh connection to rank 0's host goes dead shortly before the end, as when a firewall forgets it. No process is
 # killed. The job must print its report, or fail. CONTROL: the connection stays.
-# Known issue: status 0 and no report
 source "$(dirname "$0")/../operator/lib.sh"
 chain graph.csv 4 1000
 steps ssh_hosts <<'END'

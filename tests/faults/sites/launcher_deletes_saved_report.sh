@@ -2,7 +2,6 @@
 # A model-made test of graphs.md: "The checkpoints are deleted only once the report has been written". The checkpoint folder is
 # inside the job folder. The ssh connection to rank 0's host goes dead shortly before the end, so the report goes into the
 # file `replay-report`. It must be somewhere afterwards, or the job must fail. CONTROL: the checkpoint folder is elsewhere.
-# Known issue: status 0, no report and no checkpoint
 source "$(dirname "$0")/../operator/lib.sh"
 chain graph.csv 4 1000
 steps ssh_hosts <<'END'

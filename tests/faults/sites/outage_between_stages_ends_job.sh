@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of running.md: "An outage of up to 26 s therefore ends no rank". The launcher's host, which has no rank, is
 # cut off for 15 s as a script comes to its second `replay --checkpoint-dir`. CONTROL: no outage.
-# Known issue: keeper does not answer
 source "$(dirname "$0")/../operator/lib.sh"
 chain graph.csv 4 100
 two_stages

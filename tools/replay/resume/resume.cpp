@@ -91,10 +91,13 @@ class Resumer {
   View next_view() {
     const Clock::time_point end = Clock::now() + resume_.time_for_keeper;
     for (;;) {
+      const Clock::time_point asked_at = Clock::now();
       const auto [error, view] =
           block_on<NextView>([&](auto then) { messenger_.node().next_view(std::move(then)); });
       if (!error) return view;
-      if (error.code != ErrorCode::no_keeper || !turn_ || Clock::now() >= end)
+      // A job that has no keeper at all is told so at once.
+      const bool has_none = !turn_ && Clock::now() - asked_at < std::chrono::seconds(1);
+      if (error.code != ErrorCode::no_keeper || has_none || Clock::now() >= end)
         give_up({error.code, error.message});
       tell(fmt::format("waiting: {}", error.message));
     }
@@ -211,7 +214,8 @@ class Resumer {
   }
 
   void tell(const std::string& line) const {
-    if (resume_.on_news && turn_->attempt.team().leads()) resume_.on_news(line);
+    const bool leads = turn_ ? turn_->attempt.team().leads() : messenger_.rank() == 0;
+    if (resume_.on_news && leads) resume_.on_news(line);
   }
 
   LandfallMessenger& messenger_;
