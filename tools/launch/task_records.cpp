@@ -4,11 +4,13 @@
 
 #include <algorithm>
 #include <fstream>
+#include <set>
 #include <thread>
 
 #include "bootstrap/directory/full_folder.hpp"
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/environment.hpp"
+#include "bootstrap/text.hpp"
 #include "membership/log.hpp"
 
 namespace landfall::launch {
@@ -67,6 +69,41 @@ void locate_by_life(Ending& ending, const membership::Log& log) {
   }
 }
 
+/// The tasks that have left the mark of a success.
+struct Successes {
+  explicit Successes(const fs::path& job_dir) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(job_dir)) {
+      const std::string name = entry.path().filename();
+      const auto words = bootstrap::split(name, '-');
+      if (words.size() != 4 || words[0] != "succeeded") continue;
+      tasks.emplace(words[1]);
+      lives.emplace(words[2]);
+      are_all = words[3] == std::to_string(tasks.size());
+    }
+  }
+
+  std::set<std::string> tasks;
+  std::set<std::string> lives;  ///< Of their last processes.
+  bool are_all = false;
+};
+
+/// Any other task was lost with its node. That matters if it held a rank.
+void add_lost_ranks(const Successes& successes, const membership::Log& log,
+                    std::vector<Ending>& endings) {
+  const membership::Job& stage = log.jobs().back();
+  const bool had_more_to_do = stage.is_done() && may_be_part_of_a_script(stage);
+  for (const wire::Member& member : stage.roster()) {
+    if (successes.lives.contains(fmt::format("{:016x}", member.life))) continue;
+    const bool is_missed =
+        had_more_to_do && !stage.workers().empty() && !stage.workers()[member.rank].is_vacancy();
+    endings.push_back({member.rank,
+                       {no_connection},
+                       Ending::Cause::host_lost,
+                       is_missed ? Ending::Remedy::none : Ending::Remedy::left_out});
+    endings.back().locate_in(log);
+  }
+}
+
 }  // namespace
 
 bool record_failure(const fs::path& job_dir, Rank task, int status, const std::string& notes) {
@@ -84,8 +121,14 @@ bool record_failure(const fs::path& job_dir, Rank task, int status, const std::s
 JobStatus status_of_tasks(const fs::path& job_dir, int step_status) {
   membership::Log log(membership::storage_in_folder(job_dir));
   log.refresh();
-  if (step_status == 0) return status_of(recorded_failures(job_dir), log);
-  return {log.abort() ? static_cast<int>(log.abort()->number) : step_status};
+  if (step_status != 0) return {log.abort() ? static_cast<int>(log.abort()->number) : step_status};
+  std::vector<Ending> endings = recorded_failures(job_dir);
+  if (const Successes successes(job_dir); !successes.are_all) {
+    if (log.jobs().empty())
+      return {no_connection, "a task was lost with its node, so its work may be missing"};
+    add_lost_ranks(successes, log, endings);
+  }
+  return status_of(endings, log);
 }
 
 void await_tasks_of_ranks(const fs::path& job_dir) {

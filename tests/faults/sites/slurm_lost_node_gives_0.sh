@@ -2,7 +2,6 @@
 # A model-made test of the Slurm recipe, and "status 0 means that the work was done ... under every launcher". Rank 1's node
 # loses power in the last view, before that rank has written its part. The job must fail.
 # CONTROL: only the rank is killed, and its node stays up.
-# Known issue: Slurm records 0
 source "$(dirname "$0")/../launcher/lib.sh"
 build ../launcher/program
 chmod 755 .  # munged wants every folder above its socket to be open.
