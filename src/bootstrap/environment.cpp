@@ -7,8 +7,10 @@
 #include <array>
 #include <cmath>
 #include <cstdlib>
+#include <filesystem>
 #include <limits>
 #include <map>
+#include <thread>
 
 #include "bootstrap/check_options.hpp"
 #include "bootstrap/failure.hpp"
@@ -38,11 +40,30 @@ struct Variable {
   }
 };
 
+std::string_view value_of(const char* name) {
+  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): we never set one
+  return value != nullptr ? trim(value) : "";
+}
+
+/// Whether a rank of a larger launch has started this program as a job of its own.
+bool runs_by_itself() {
+  return value_of("LANDFALL_SIZE") == "1" && !value_of(meeting_variable).empty();
+}
+
+/// Such a program must not see these, or it would enter the launch's log as one of its stages.
+bool is_of_the_launch(std::string_view name, std::string_view value) {
+  if (name == "LANDFALL_JOB_DIR" || name == "LANDFALL_HOSTS")
+    return value == value_of(meeting_variable);
+  return name == "LANDFALL_KEEPER" || name == "LANDFALL_JOB_ID" || name == "LANDFALL_SPARES" ||
+         name == "LANDFALL_RESTARTED" || name == "LANDFALL_RECOVERS" || name == called_at_variable;
+}
+
 /// The first of `names` that is set and not blank.
 std::optional<Variable> find(Names names) {
   for (const char* name : names) {
-    const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): we never set one
-    if (value != nullptr && !trim(value).empty()) return Variable{name, trim(value)};
+    const std::string_view value = value_of(name);
+    if (value.empty() || (is_of_the_launch(name, value) && runs_by_itself())) continue;
+    return Variable{name, value};
   }
   return std::nullopt;
 }
@@ -143,12 +164,29 @@ void read_slurm_hosts(Options& options) {
   const auto tasks = find({"SLURM_STEP_TASKS_PER_NODE", "SLURM_TASKS_PER_NODE"});
   const bool has_other_rendezvous =
       !options.job_dir.empty() || !options.hosts_file.empty() || !options.host_list.empty();
-  if (nodes && tasks && !has_other_rendezvous && !options.secret_file.empty()) {
+  if (nodes && tasks && !has_other_rendezvous && !options.secret_file.empty() &&
+      !runs_by_itself()) {
     options.host_list = hosts_from_slurm(nodes->value, tasks->value, slurm_block_size());
   }
 }
 
+/// Under `run --hosts`, the host soon puts back what a cleaner of TMPDIR has taken.
+void await_launchers_files() {
+  using namespace std::chrono_literals;
+  if (!find({"LANDFALL_LAUNCH"})) return;
+  const auto folder = std::filesystem::path(value_of(notes_variable)).parent_path();
+  const Clock::time_point end = Clock::now() + 8s;
+  for (const char* name : {"LANDFALL_SECRET_FILE", "LANDFALL_HOSTS"}) {
+    const std::filesystem::path file = value_of(name);
+    std::error_code error;
+    while (!file.empty() && file.parent_path() == folder && !exists(file, error) &&
+           Clock::now() < end)
+      std::this_thread::sleep_for(50ms);
+  }
+}
+
 void read_rendezvous(Options& options) {
+  await_launchers_files();
   // A way that is given must not lose to one that ranks higher in the environment.
   if (options.job_dir.empty() && options.hosts_file.empty() && options.host_list.empty()) {
     read({"LANDFALL_JOB_DIR"}, options.job_dir);
@@ -208,7 +246,7 @@ bool is_alone_in_batch_script(const Options& options) {
 }
 
 void read_rank_and_size(Options& options) {
-  if (is_alone_in_batch_script(options)) return;
+  if (runs_by_itself() || is_alone_in_batch_script(options)) return;
   const bool has_rank = read({"LANDFALL_RANK", "OMPI_COMM_WORLD_RANK", "PMI_RANK"}, options.rank) ||
                         (!is_pmix_slurms() && read({"PMIX_RANK"}, options.rank)) ||
                         read({"SLURM_PROCID"}, options.rank);

@@ -12,6 +12,8 @@ Options read_environment(Options options, bool has_place);
 
 /// A launcher sets it to the id of the process that it starts. Only that one has a default stage.
 inline constexpr const char* pid_variable = "LANDFALL_PID";
+/// A launcher of several ranks sets it to their job folder or hosts file.
+inline constexpr const char* meeting_variable = "LANDFALL_RANKS_MEET_AT";
 /// From `run --hosts`: the addresses at which it calls rank 0's host, with commas between them.
 inline constexpr const char* called_at_variable = "LANDFALL_CALLED_AT";
 

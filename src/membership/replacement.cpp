@@ -293,7 +293,9 @@ void insist(Joiner& joiner, const std::function<void()>& step) {
     } catch (const KeeperUnreachable&) {
       if (Clock::now() >= joiner.deadline()) throw;
     } catch (const bootstrap::FullFolder&) {
-      if (!joiner.options.restarted || Clock::now() >= joiner.deadline()) throw;
+      const bool is_under_way =
+          joiner.options.restarted || bootstrap::has_had_a_stage(joiner.options.job_dir);
+      if (!is_under_way || Clock::now() >= joiner.deadline()) throw;
     }
   }
 }

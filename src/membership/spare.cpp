@@ -122,23 +122,43 @@ class SpareMarks {
   std::string name_ = fmt::format("spare-for-{}", rank_);
 };
 
+/// Without a folder, the others look for a rank on the host where the last stage had it.
+bool would_be_found(const Options& options, const Job& last, Rank rank) {
+  return uses_folder(options) ||
+         (rank < last.size() && bootstrap::Interfaces().owns(last.roster()[rank].endpoint.address));
+}
+
+/// Whether some process of that rank has begun to join this stage, as far as a job folder shows.
+bool has_appeared(const Options& options, Rank rank) {
+  return uses_folder(options) && !bootstrap::open_job_folder(options, bootstrap::Role::observer)
+                                      ->look_up(rank)
+                                      .endpoints.empty();
+}
+
 /// The script of a rank that a spare has taken has ended, so it starts no process in later stages.
 std::optional<Rank> claim_for_stage(const Options& options, const History& log,
                                     std::uint64_t stage) {
-  std::set<Rank> replaced;
+  std::set<Rank> changed;
   for (const Job& job : log.jobs()) {
     for (const wire::Member& place : job.endings() > 0 ? job.roster() : Roster{}) {
-      if (place.generation > 0) replaced.insert(place.rank);
+      if (place.is_changed()) changed.insert(place.rank);
     }
   }
-  for (const Rank rank : replaced) {
-    // Without a folder, the others look for it on the host where the last stage had it.
-    const Roster& last = log.jobs().back().roster();
-    const bool would_be_found =
-        uses_folder(options) ||
-        (rank < last.size() && bootstrap::Interfaces().owns(last[rank].endpoint.address));
+  for (const Rank rank : changed) {
     const SpareMarks marks(options, rank);
-    if (would_be_found && marks.was_taken() && marks.claim(stage)) return rank;
+    if (would_be_found(options, log.jobs().back(), rank) && marks.was_taken() && marks.claim(stage))
+      return rank;
+  }
+  return std::nullopt;
+}
+
+/// Nor does that of a rank which was retired too late for the last stage to need a spare.
+std::optional<Rank> claim_the_retired(const Options& options, const Job& last,
+                                      std::uint64_t stage) {
+  for (Rank rank = 0; rank < std::min(last.size(), options.size); ++rank) {
+    if (last.is_open(rank) && would_be_found(options, last, rank) && !has_appeared(options, rank) &&
+        SpareMarks(options, rank).claim(stage))
+      return rank;
   }
   return std::nullopt;
 }
@@ -156,6 +176,7 @@ Rank await_vacancy(const Options& options) {
   const std::uint64_t stage = bootstrap::hash_of_stage(options.stage.value_or(""));
   Clock::time_point deadline = Clock::now() + options.join_timeout;
   std::string problem = "its ranks have not all joined";
+  Clock::time_point open_since = Clock::now();
   History log;
   std::optional<KeeperLine> keeper;
   std::optional<EndWatch> end_watch;
@@ -182,6 +203,12 @@ Rank await_vacancy(const Options& options) {
     const Job* const job = log.job_of(stage);
     if (job == nullptr) {
       if (const auto rank = claim_for_stage(options, log, stage)) return *rank;
+      // A retired rank's script may yet go on, or be restarted.
+      if (log.jobs().empty() || !open_rank_of(log.jobs().back())) open_since = Clock::now();
+      if (Clock::now() - open_since > std::min(options.peer_timeout, options.join_timeout / 4) &&
+          !log.jobs().empty()) {
+        if (const auto rank = claim_the_retired(options, log.jobs().back(), stage)) return *rank;
+      }
       if (Clock::now() >= deadline) bootstrap::give_up("this spare found no job: {}", problem);
       std::this_thread::sleep_for(look_period);
       continue;

@@ -102,6 +102,11 @@ Guardian::Guardian(const fs::path& job_dir)
   socket_.childs = {};
 }
 
+const fs::path& Guardian::scratch() const {
+  ::mkdir(scratch_.c_str(), S_IRWXU);
+  return scratch_;
+}
+
 Guardian::~Guardian() {
   ::shutdown(registry(), SHUT_WR);
   // The job folder's server may hang.

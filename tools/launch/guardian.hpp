@@ -17,8 +17,8 @@ class Guardian {
   ~Guardian();
 
   [[nodiscard]] int registry() const { return socket_.ours.get(); }
-  /// For the launcher's own files.
-  [[nodiscard]] const std::filesystem::path& scratch() const { return scratch_; }
+  /// For the launcher's own files. It is made again if a cleaner has taken it.
+  [[nodiscard]] const std::filesystem::path& scratch() const;
   [[nodiscard]] const std::filesystem::path& job_dir() const { return job_dir_; }
 
  private:

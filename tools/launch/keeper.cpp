@@ -58,11 +58,23 @@ constexpr const char* servant =
     R"sh({ exec 4>&- 7>&-; silence=0; trap silence=0 URG; while [ $silence -lt "$4" ]; do )sh"
     R"sh(silence=$((silence + 1)); sleep 1 || silence=0; done; end; } 3<&- & watchdog=$!; )sh"
     R"sh(echo $watchdog >"$folder/watchdog"; )sh"
-    R"sh({ exec 4>&- 7>&-; while read -r order; do )sh"
+    // A cleaner of TMPDIR may take the files, or their folder. So does the rank's end, which is why
+    // they must be missed twice.
+    R"sh(put_back() { [ -e "$folder/$1" ] && return; [ "$missed" ] || return; )sh"
+    R"sh(mkdir -m 700 "$folder"; [ -O "$folder" ] && [ ! -h "$folder" ] && kill -0 "$keeper" && )sh"
+    R"sh(echo "$2" | base64 -d >"$folder/text" && mv "$folder/text" "$folder/$1"; }; )sh"
+    R"sh(mend() { for copy in $copies "moves:$moves"; do )sh"
+    R"sh(put_back "${copy%:*}" "${copy#*:}" || { missed=1; return; }; done; missed=; }; )sh"
+    R"sh({ exec 4>&- 7>&-; umask 077; unset copy copies missed; moves=$(base64 -w0 "$folder/moves"); )sh"
+    R"sh(for name in rank watchdog secret hosts; do )sh"
+    R"sh(copies="$copies $name:$(base64 -w0 "$folder/$name")"; done; )sh"
+    R"sh(while read -r order; do )sh"
     R"sh(case $order in landfall-end-*echo????) (echo "$order");; )sh"
-    R"sh(end_if_stopped) end_if_stopped;; landfall-end-*) kill -s URG $watchdog;; )sh"
+    R"sh(end_if_stopped) end_if_stopped;; )sh"
+    R"sh(landfall-end-*) kill -s URG $watchdog; kill -0 "$keeper" && mend;; )sh"
     R"sh(written | refused) mv "$folder/notes.asked" "$folder/notes.$order";; )sh"
-    R"sh(*" "*) echo "${order#* }" >>"$LANDFALL_MOVES";; )sh"
+    R"sh(*" "*) [ ! -e "$folder/moves" ] || echo "${order#* }" >>"$folder/moves"; )sh"
+    R"sh(moves=$moves$(echo "${order#* }" | base64 -w0);; )sh"
     R"sh(*) pass_on "$order";; esac; done; )sh"
     R"sh(rm -r "$folder"; pass_on KILL; kill -s KILL 0; } <&3 | )sh"
     // The echoes have a process of their own too.
@@ -82,6 +94,7 @@ constexpr const char* script =
     // A terminal would mix the echo of each pulse into the rank's lines.
     R"sh([ -t 0 ] && stty -echo; )sh"
     R"sh(export LANDFALL_NOTES="$folder/notes"; ln -s /proc/$$/fd/1 "$folder/notes.out"; )sh"
+    R"sh([ "$LANDFALL_SIZE" = 1 ] || export LANDFALL_RANKS_MEET_AT="$LANDFALL_HOSTS"; )sh"
     R"sh([ "$LANDFALL_SIZE" = 1 ] || exec 9>"$folder/landfall-rank"; )sh"
     // An earlier process of this rank may have outlived its connection, and would hold its port.
     R"sh(end_earlier() { for end in "${folder%/*}"/*"$tag/end"; do for _ in $(seq 40); do )sh"

@@ -8,6 +8,8 @@
 namespace landfall::launch {
 namespace {
 
+using Kind = membership::Entry::Kind;
+
 constexpr std::chrono::milliseconds wait_period{50};
 constexpr std::chrono::seconds time_for_the_keeper{5};
 
@@ -16,6 +18,12 @@ bool has_lost_its_folder(const Options& launch) {
   if (!membership::uses_folder(launch) || launch.job_id.empty()) return false;
   const std::string owner = contents_of(launch.job_dir + "/id");
   return !owner.empty() && owner != launch.job_id;
+}
+
+auto ending(Kind kind, std::span<const Rank> ranks) {
+  return [kind, own = std::vector(ranks.begin(), ranks.end())](membership::Log& log) {
+    log.end_ranks(kind, own);
+  };
 }
 
 void keep(const std::stop_token& stop, const Options& launch,
@@ -27,7 +35,7 @@ void keep(const std::stop_token& stop, const Options& launch,
       if (!std::exchange(was_full, true)) {
         // On another thread, since nobody may be reading the errors.
         bootstrap::in_background("warn", wait_period, [text = std::string(error.what())] {
-          print_whole(stderr, "landfall: " + text + "; the keeper waits for room\n");
+          print_whole(stderr, "landfall: " + text + "; the keeper waits until it can\n");
         });
       }
       std::this_thread::sleep_for(wait_period);
@@ -59,10 +67,13 @@ LaunchLog::~LaunchLog() {
   if (keeper_end_.wait_for(time_for_the_keeper) != std::future_status::ready) thread_.detach();
 }
 
-void LaunchLog::use_log(const std::function<void(membership::Log&)>& step) try {
+bool LaunchLog::use_log(const Step& step) try {
   lacked_room_ = false;
-  if (is_given_up_) return;
-  if (!membership::uses_folder(launch_) || !is_still_wanted_) return step(*log_);
+  if (is_given_up_) return false;
+  if (!membership::uses_folder(launch_) || !is_still_wanted_) {
+    step(*log_);
+    return true;
+  }
   auto done =
       bootstrap::in_background("use the log", wait_period, [log = log_, launch = launch_, step] {
         if (!has_lost_its_folder(launch)) step(*log);
@@ -71,39 +82,46 @@ void LaunchLog::use_log(const std::function<void(membership::Log&)>& step) try {
     if (is_still_wanted_(waited += wait_period)) continue;
     is_given_up_ = true;
     log_ = std::make_shared<membership::Log>(storage_);
-    return;
+    return false;
   }
   done.get();
+  return true;
 } catch (const bootstrap::FullFolder&) {
   lacked_room_ = true;
-} catch (const Exception&) {  // NOLINT(bugprone-empty-catch)
+  return false;
+} catch (const Exception&) {
   // A log that cannot be used, as when a rank has removed the job folder, must not end a healthy
   // job. Errors then come later, and a replacement's `join` fails and gives the cause.
-}
-
-void LaunchLog::end_ranks(membership::Entry::Kind kind, std::span<const Rank> ranks) {
-  if (ranks.empty()) return;
-  use_log([kind, own = std::vector(ranks.begin(), ranks.end())](membership::Log& log) {
-    log.end_ranks(kind, own);
-  });
+  return false;
 }
 
 void LaunchLog::retire(std::span<const Rank> ranks) {
-  end_ranks(membership::Entry::Kind::retire, ranks);
+  lacked_room_ = false;
+  if (!ranks.empty()) use_log(ending(Kind::retire, ranks));
   for (const Rank rank : ranks) {
     if (is_retired_by_others(rank)) last_retirements_[rank] = {job(), job()->changed_at(rank)};
   }
 }
 
 void LaunchLog::finish(std::span<const Rank> ranks) {
-  end_ranks(membership::Entry::Kind::finish, ranks);
+  if (!ranks.empty()) owed_.emplace_back(ending(Kind::finish, ranks));
+  enter_what_is_owed();
 }
 
 void LaunchLog::give_up(Rank rank) {
-  use_log([rank](membership::Log& log) { log.close_vacancy(rank); });
+  owed_.emplace_back([rank](membership::Log& log) {
+    log.end_ranks(Kind::retire, {&rank, 1});
+    log.close_vacancy(rank);
+  });
+  enter_what_is_owed();
+}
+
+void LaunchLog::enter_what_is_owed() {
+  while (!owed_.empty() && use_log(owed_.front())) owed_.pop_front();
 }
 
 void LaunchLog::refresh() {
+  enter_what_is_owed();
   use_log([](membership::Log& log) { log.refresh(); });
 }
 

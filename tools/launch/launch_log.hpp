@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <future>
 #include <map>
@@ -39,10 +40,10 @@ class LaunchLog {
   void finish(std::span<const Rank> ranks);
   /// For a retired rank that will not be started again, so that no view waits for that.
   void give_up(Rank rank);
-  /// Whether the last call entered nothing because the job folder was full.
+  /// Whether the last call entered nothing because the job folder took no writes.
   [[nodiscard]] bool lacked_room() const { return lacked_room_; }
 
-  /// Reads what others have entered.
+  /// Reads what others have entered, and repeats any `finish` or `give_up` that has failed.
   void refresh();
   [[nodiscard]] const membership::History& history() const { return *log_; }
   /// The newest, or null.
@@ -53,8 +54,11 @@ class LaunchLog {
   [[nodiscard]] bool is_retired_by_others(Rank rank) const;
 
  private:
-  void use_log(const std::function<void(membership::Log&)>& step);
-  void end_ranks(membership::Entry::Kind kind, std::span<const Rank> ranks);
+  using Step = std::function<void(membership::Log&)>;
+
+  /// False if the step has failed.
+  bool use_log(const Step& step);
+  void enter_what_is_owed();
 
   std::shared_ptr<membership::Storage> storage_;
   std::shared_ptr<membership::Log> log_ = std::make_shared<membership::Log>(storage_);
@@ -63,6 +67,8 @@ class LaunchLog {
   bool lacked_room_ = false;
   std::function<bool(Clock::duration)> is_still_wanted_;
   std::map<Rank, std::pair<const membership::Job*, std::uint64_t>> last_retirements_;
+  /// About ranks that get no further process, and so right however late they are entered.
+  std::deque<Step> owed_;
   std::string address_;
   std::optional<Process> process_;
   std::future<void> keeper_end_;

@@ -68,6 +68,7 @@ void LocalJob::start(Rank rank, const Command& command, const Environment& envir
   variables.insert({{"LANDFALL_RANK", std::to_string(rank)},
                     {"LANDFALL_SIZE", std::to_string(size())},
                     {"LANDFALL_JOB_DIR", job_dir()},
+                    {bootstrap::meeting_variable, size() > 1 ? job_dir() : ""},
                     {"LANDFALL_JOB_ID", state_->id},
                     {"LANDFALL_HOSTS", ""},  // An inherited one would lead into another job.
                     {"LANDFALL_INTERFACE", interface()}});

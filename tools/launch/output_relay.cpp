@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -52,8 +53,12 @@ ssize_t read_watched(const LabelledPipe& pipe, int fd, std::span<char> bytes) {
 
 class LineReader {
  public:
-  explicit LineReader(const LabelledPipe& pipe)
-      : pipe_(pipe), fd_(open_pipe(pipe.path, O_RDONLY)) {}
+  explicit LineReader(LabelledPipe* pipe) : pipe_(*pipe), fd_(open_pipe(pipe->path, O_RDONLY)) {
+    std::error_code lacks_proc;
+    const fs::path lasting =
+        "/proc" / fs::read_symlink("/proc/thread-self", lacks_proc) / "fd" / std::to_string(fd());
+    if (!lacks_proc && ::prctl(PR_GET_DUMPABLE) == 1) pipe->path = lasting;
+  }
 
   [[nodiscard]] int fd() const { return fd_.get(); }
 
@@ -115,7 +120,7 @@ class LineReader {
 /// One thread's share of the pipes.
 class Shard {
  public:
-  Shard(std::span<const LabelledPipe> pipes, const fs::path& stop_path)
+  Shard(std::span<LabelledPipe* const> pipes, const fs::path& stop_path)
       : epoll_(checked(::epoll_create1(EPOLL_CLOEXEC), "watch the ranks' output")),
         stop_(open_pipe(stop_path, O_RDONLY)),
         readers_(pipes.begin(), pipes.end()) {
@@ -149,7 +154,7 @@ class Shard {
   std::vector<LineReader> readers_;
 };
 
-void relay(std::span<const LabelledPipe> pipes, const fs::path& stop_path, bool own_table,
+void relay(std::span<LabelledPipe* const> pipes, const fs::path& stop_path, bool own_table,
            std::promise<void> opened) {
   try {
     if (own_table) {
@@ -229,15 +234,15 @@ std::size_t Seams::held_bytes() {
   return held_.size();
 }
 
-OutputRelay::OutputRelay(const std::vector<LabelledPipe>& pipes, const fs::path& scratch) {
+OutputRelay::OutputRelay(const std::vector<LabelledPipe*>& pipes, const fs::path& scratch) {
   const fs::path stop_path = scratch / "stop";
   make_pipe(stop_path);
   stop_pipe_ = open_pipe(stop_path, O_RDWR);
-  for (const LabelledPipe& pipe : pipes) make_pipe(pipe.path);
+  for (const LabelledPipe* pipe : pipes) make_pipe(pipe->path);
 
   // Each destination has its own threads, so that errors appear while nobody reads the output.
-  std::map<std::FILE*, std::vector<LabelledPipe>> by_destination;
-  for (const LabelledPipe& pipe : pipes) by_destination[pipe.destination].push_back(pipe);
+  std::map<std::FILE*, std::vector<LabelledPipe*>> by_destination;
+  for (LabelledPipe* pipe : pipes) by_destination[pipe->destination].push_back(pipe);
   const std::size_t share = pipes_per_table();
   try {
     for (const auto& [destination, own] : by_destination) {

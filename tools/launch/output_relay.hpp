@@ -68,8 +68,9 @@ struct LabelledPipe {
 /// crowd the process's table, they are spread over threads that each have a table of their own.
 class OutputRelay {
  public:
-  /// The pipes are open for reading on return. `scratch` is a folder for one more.
-  OutputRelay(const std::vector<LabelledPipe>& pipes, const std::filesystem::path& scratch);
+  /// The pipes are open for reading on return, and their paths then lead to those descriptors,
+  /// since a cleaner may take their names. `scratch` is a folder for one more.
+  OutputRelay(const std::vector<LabelledPipe*>& pipes, const std::filesystem::path& scratch);
   /// Copies what is left in the pipes.
   ~OutputRelay();
 

@@ -19,15 +19,15 @@ RankSet::RankSet(Rank size, Output output, const Guardian& guardian, const std::
   slots_.resize(size);
   if (output == Output::inherited || output == Output::captured) return;
 
-  std::vector<LabelledPipe> pipes;
+  std::vector<LabelledPipe*> pipes;
   for (Rank rank = 0; rank < size; ++rank) {
     const std::string label = fmt::format("[{}] ", rank);
     slots_[rank].pipes = {{output_file(rank), label, output == Output::labelled ? stdout : stderr},
                           {errors_file(rank), label, stderr}};
     for (LabelledPipe& pipe : slots_[rank].pipes) {
       pipe.farewell = std::make_shared<Cue>(farewell);
+      pipes.push_back(&pipe);
     }
-    pipes.insert(pipes.end(), slots_[rank].pipes.begin(), slots_[rank].pipes.end());
   }
   relay_.emplace(pipes, guardian.scratch());
 }
@@ -69,8 +69,8 @@ void RankSet::launch(Rank rank, const Command& command) {
   const ProcessSpec spec{.command = command,
                          .environment = slot.spec.environment,
                          .input = input.childs.get(),
-                         .output = output_file(rank),
-                         .errors = errors_file(rank),
+                         .output = relay_ ? slot.pipes[0].path : output_file(rank),
+                         .errors = relay_ ? slot.pipes[1].path : errors_file(rank),
                          .registry = guardian_.registry(),
                          .pid_variable = slot.spec.pid_variable,
                          .left_open = mark};

@@ -127,8 +127,8 @@ std::string id_of(const std::string& launch) {
 /// NAME=value for each option that the user has set, and for the job's id.
 Command option_assignments(Environment environment, const std::string& launch) {
   environment.merge(current_environment());
-  for (const char* ours :
-       {"PID", "NOTES", "MOVES", "RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST", "SECRET_FILE"}) {
+  for (const char* ours : {"PID", "NOTES", "MOVES", "RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST",
+                           "SECRET_FILE", "RANKS_MEET_AT"}) {
     environment.erase(std::string("LANDFALL_") + ours);
   }
   environment["LANDFALL_JOB_ID"] = id_of(launch);

@@ -332,7 +332,8 @@ class Supervisor {
     std::vector<Rank> failed;
     for (const Ending& end : ended) (end.exit.ok() ? finished : failed).push_back(end.rank);
     log_->retire(failed);
-    if (must_wait_for_room(ended)) say("the job folder is full; the recovery waits for room");
+    if (must_wait_for_room(ended))
+      say("the job folder is full or takes no writes; the recovery waits for it");
     while (must_wait_for_room(ended)) {
       std::this_thread::sleep_for(log_period);
       see_to_deadlines();

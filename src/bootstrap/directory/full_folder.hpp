@@ -4,10 +4,14 @@
 
 namespace landfall::bootstrap {
 
-/// The job folder's disk or quota has no room, so the same write may succeed later.
+/// The job folder takes no writes, as when it is full or read-only. The same write may succeed
+/// later.
 class FullFolder : public Exception {
  public:
   using Exception::Exception;
 };
+
+/// Whether some stage has begun there, so that such a folder is worth waiting for.
+bool has_had_a_stage(const std::string& job_dir);
 
 }  // namespace landfall::bootstrap

@@ -1,3 +1,5 @@
+#include <filesystem>
+#include <functional>
 #include <thread>
 
 #include "bootstrap/directory/directory.hpp"
@@ -18,6 +20,11 @@ std::string folder_of_stage(const std::string& job_dir, const std::string& stage
   return stage.empty() ? job_dir : fmt::format("{}/stage-{:016x}", job_dir, hash_of_stage(stage));
 }
 
+bool is_there(const std::filesystem::path& folder, const char* name) {
+  std::error_code is_not;
+  return exists(folder / name, is_not);
+}
+
 /// Holds `secret`, a random `token`, `size`, any `id`, and for observers the name of each rank's
 /// latest stage in `stage-of-N`. A stage's folder holds each rank's endpoints in `rank-N` and, once
 /// all have come, `started`. The job's log is in the top folder too.
@@ -28,11 +35,12 @@ class JobFolder final : public Directory {
         stage_name_(options.stage.value_or("")),
         follows_stages_(role == Role::observer && stage_name_.empty()),
         is_root_(options.rank == 0),
-        time_for_room_(options.restarted ? options.join_timeout : 0s),
+        is_restarted_(options.restarted),
+        patience_(options.join_timeout),
         folder_(options.job_dir),
         stage_(folder_of_stage(options.job_dir, stage_name_)),
         secret_file_(options.secret_file) {
-    if (role == Role::member) create(options);
+    if (role == Role::member) patiently([&] { create(options); });
     if (role == Role::observer && !folder_.has("size")) {
       refuse("no job has used the folder {}", folder_.path());
     }
@@ -51,16 +59,11 @@ class JobFolder final : public Directory {
   }
 
   void publish(Rank rank, const Endpoints& endpoints) override {
-    for (const auto end = Clock::now() + time_for_room_;; std::this_thread::sleep_for(250ms)) {
-      try {
-        stage_.write(endpoints_file(rank), format_endpoints(endpoints));
-        if (!stage_name_.empty() || folder_.has(stage_file(rank)))
-          folder_.write(stage_file(rank), stage_name_);
-        return;
-      } catch (const FullFolder&) {
-        if (Clock::now() >= end || !is_founded()) throw;
-      }
-    }
+    patiently([&] {
+      stage_.write(endpoints_file(rank), format_endpoints(endpoints));
+      if (!stage_name_.empty() || folder_.has(stage_file(rank)))
+        folder_.write(stage_file(rank), stage_name_);
+    });
   }
 
   Listing look_up(Rank rank) override {
@@ -74,7 +77,7 @@ class JobFolder final : public Directory {
 
   /// Every roster comes from the root, so its mark stands for all ranks.
   void mark_founded() override {
-    if (is_root_) stage_.write_once("started", "");
+    if (is_root_) patiently([&] { stage_.write_once("started", ""); });
   }
 
   [[nodiscard]] bool is_founded() const override { return stage_.has("started"); }
@@ -107,6 +110,20 @@ class JobFolder final : public Directory {
     return std::move(*text);
   }
 
+  /// A new job that cannot write says so at once. But a replacement that did would only use up the
+  /// job's restarts, and a later stage would end a job that has run for long.
+  void patiently(const std::function<void()>& write) const {
+    for (const auto end = Clock::now() + patience_;; std::this_thread::sleep_for(250ms)) {
+      try {
+        return write();
+      } catch (const FullFolder&) {
+        const bool is_under_way =
+            is_there(stage_.path(), "started") ? is_restarted_ : has_had_a_stage(folder_.path());
+        if (Clock::now() >= end || !is_under_way) throw;
+      }
+    }
+  }
+
   void create(const Options& options) {
     folder_.claim();
     stage_.claim();
@@ -137,8 +154,8 @@ class JobFolder final : public Directory {
   std::string stage_name_;
   bool follows_stages_;
   bool is_root_;
-  /// A replacement that failed at once on a full disk would only use up the job's restarts.
-  Clock::duration time_for_room_;
+  bool is_restarted_;
+  Clock::duration patience_;
   PrivateFolder folder_;
   PrivateFolder stage_;
   std::string secret_file_;
@@ -147,6 +164,8 @@ class JobFolder final : public Directory {
 };
 
 }  // namespace
+
+bool has_had_a_stage(const std::string& job_dir) { return is_there(job_dir, "log-0"); }
 
 std::unique_ptr<Directory> open_job_folder(const Options& options, Role role) {
   return std::make_unique<JobFolder>(options, role);

@@ -36,6 +36,11 @@ os::Descriptor open_folder(const std::string& path) {
   return folder;
 }
 
+/// A disk fills up, or a file server fails over or refuses an expired ticket.
+bool may_pass(int error) {
+  return error == ENOSPC || error == EDQUOT || error == EROFS || error == EIO || error == EACCES;
+}
+
 }  // namespace
 
 void PrivateFolder::claim() {
@@ -45,7 +50,12 @@ void PrivateFolder::claim() {
   if (!error && ::mkdir(path_.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
     error.assign(errno, std::generic_category());
   }
-  if (error) refuse("cannot create the job folder {}: {}", path_, error.message());
+  if (error) {
+    const std::string text =
+        fmt::format("cannot create the job folder {}: {}", path_, error.message());
+    if (may_pass(error.value())) throw FullFolder(ErrorCode::invalid_argument, text);
+    refuse("{}", text);
+  }
   struct stat status {};
   ::fstat(open_folder(path_).get(), &status);
   // Root makes the volumes of containers, and could read every file anyway.
@@ -140,10 +150,10 @@ void PrivateFolder::give_up_on(const std::string& draft) const {
 }
 
 void PrivateFolder::fail_to_write() const {
-  const bool is_full = errno == ENOSPC || errno == EDQUOT;
+  const bool is_passing = may_pass(errno);
   const std::string text =
       fmt::format("cannot write to the job folder {}: {}", path_, errno_text());
-  if (is_full) throw FullFolder(ErrorCode::join_failed, text);
+  if (is_passing) throw FullFolder(ErrorCode::join_failed, text);
   give_up("{}", text);
 }
 

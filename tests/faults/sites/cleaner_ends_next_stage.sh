@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of a long job under `run --hosts`. During the first stage, a cleaner removes the old regular files in the
 # ranks' temporary folders. The second stage must run, as it does when the job folder is cleaned. CONTROL: no cleaner.
-# Known issue: No such file
 source "$(dirname "$0")/../operator/lib.sh"
 chain graph.csv 2 300
 two_stages

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of O6 in a long job. A cleaner such as systemd-tmpfiles removes the launcher's named pipe for a rank that has
 # printed nothing for days. That rank is then killed, and must be restarted. CONTROL: no cleaner.
-# Known issue: the job gave 137
 source "$(dirname "$0")/../operator/lib.sh"
 chain graph.csv 3 1000
 start log -n 3 --restart -- landfall replay graph.csv --json --workers 1 --checkpoint-every 0.1

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of views.md, "later stages of a script start without it". Under --min-ranks, rank 2 is killed while the
 # job folder's disk is full for a moment. There is room again long before the next stage. CONTROL: the disk is never full.
-# Known issue: missing: rank 2
 source "$(dirname "$0")/../operator/lib.sh"
 chain graph.csv 3 600
 two_stages

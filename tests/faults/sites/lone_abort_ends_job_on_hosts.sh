@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of joining.md: "To run a program by itself under a launcher, give it LANDFALL_SIZE=1". Rank 0's script runs
 # such a tool and copes with its abort. That must not abort the launcher's job. CONTROL: the tool gets no LANDFALL_KEEPER.
-# Known issue: has aborted the job
 source "$(dirname "$0")/../launcher/lib.sh"
 build ../statuses/lone_abort
 build ../launcher/program

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of views.md, "later stages of a script start without it". Rank 2 is killed in the first stage, and left
 # out. Between the stages, rank 0 runs a program by itself, with LANDFALL_SIZE=1 as in joining.md. CONTROL: it runs none.
-# Known issue: missing: rank 2
 source "$(dirname "$0")/../operator/lib.sh"
 chain graph.csv 3 500
 chain small.csv 1 2

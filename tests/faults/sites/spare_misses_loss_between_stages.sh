@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of V10 and I12. Three ranks and a spare run a script of two stages, beside a keeper. Rank 1's script is
 # killed between the stages, and the operator even retires it. The spare must take its place. CONTROL: no kill.
-# Known issue: although a spare waited
 source "$(dirname "$0")/../operator/lib.sh"
 chain graph.csv 3 100
 two_stages
