@@ -11,7 +11,8 @@ to 4.4 ms, in four runs on 64 ranks.
 
 **Test.** The figures are from a copy of that test with 64 ranks and over 100,000 sets. With 512
 ranks it passed once before the fix and once after, with turns of up to 5 ms. So this is the likely
-cause of the old failures, and not a proven one.
+cause of the old failures, and not a proven one. It later passed three runs of three on four crowded cores,
+with turns of up to 9.6 ms.
 
 **Wrong guesses.** Removing only the small block moved the long turn, of 5 to 15 ms, to the end of
 the cancels. That was probably the heap being given back.

@@ -26,7 +26,9 @@ void spin_for(Clock::duration period) {
   }
 }
 
+/// A lost wake-up stops a stroke for good. The time for all of them depends on the host alone.
 void ping_pong(int rallies) {
+  constexpr int strokes_in_a_set = 20'000;
   Scenario job({.ranks = 2, .configure = slow_timers, .patience = 280s});
   job.start([&](Node& node) {
     const Rank peer = 1 - node.rank();
@@ -38,8 +40,10 @@ void ping_pong(int rallies) {
       const auto transfer =
           serves ? send(node, peer, tag, pattern(size, stroke)) : receive(node, peer, tag, size);
       ASSERT_TRUE(transfer.holds(size, stroke));
+      if (serves && stroke % strokes_in_a_set == 0) job.mark("set");
     }
   });
+  for (int set = 1; set <= 2 * rallies / strokes_in_a_set; ++set) job.await("set", set);
 }
 
 TEST(WakeUps, AreNotLostInPingPongs) { ping_pong(10'000); }
