@@ -44,7 +44,8 @@ def survivors_outlive_mass_preemption() -> str:
     switch = Switch(48)
     job = start_on(switch, "field_mass_preemption")
     until(lambda: job[0].log("ok") or job[0].log("BAD"), 40, 0.1)
-    job.retire(range(13, 48))
+    with switch.inside(0):  # The switch has no address, so from there no rank could be told.
+        job.retire(range(13, 48))
     ip("link set v12 up")
     job.start(12, 12, ["field_mass_preemption", "replacement"], LANDFALL_JOIN_TIMEOUT=25)
     until(lambda: not job[12].alive, 70)
