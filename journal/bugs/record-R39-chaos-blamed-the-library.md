@@ -2,11 +2,12 @@
 
 **Found** by its own default runs, and traced by a model-made test of the project's record.
 
-**Cause.** There were three.
+**Cause.** There were four.
 
 - `error_deadline` timed every cut, even one that a detour had mended. So it reported sends that only waited for their receives.
 - `no_hang` and `readmission` counted from the post, while the load's own workers were up to 34 s behind.
 - An operation whose callback died in a killed process's queue was taken to be pending until the kill.
+- A contribution to a reduction was taken to involve every contributor, though it names only the owner. Seed 211 showed that after the other fixes.
 
 **Fix.** The checker works out which pairs had a route, through any chain of running ranks. Without one it demands an error, as before.
 With one it now demands more than it did: the message must move (`takes_a_detour`), and the peer must not be lost. Each process records

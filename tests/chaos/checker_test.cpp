@@ -475,6 +475,18 @@ TEST_F(Checker, CollectiveEndsEarlyOrFailsForNoReason) {
   breaks("explained_outcome");
 }
 
+TEST_F(Checker, ContributionHearsOfALostContributorOnlyFromItsOwner) {
+  kill(2, 10);
+  Operation& part = post(0, Call::contribute, 1, 10, 21, ErrorCode::peer_lost);
+  part.peers = everyone(3);
+  part.tag = 1;
+  breaks("error_deadline");
+  kill(1, 13);
+  passes();
+  part.ready_us = at(23.1);
+  breaks("error_deadline");
+}
+
 TEST_F(Checker, GetHasAnotherBlockOrOneThatWasWithdrawn) {
   const Operation& old_block = post(1, Call::publish, 1, 1, 5.1);
   const Operation& new_block = post(1, Call::publish, 1, 5, 9);

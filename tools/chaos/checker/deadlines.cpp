@@ -90,10 +90,22 @@ class DeadlineCheck {
   /// Once it has matched, a receive from a set involves one source. It may have matched as soon as
   /// its message was sent.
   [[nodiscard]] Micros involves_until_us(Posted posted, Rank peer) const {
+    if (posted->kind == Call::contribute && posted->tag != peer)
+      return owner_heard_until_us(posted);
     if (posted->kind != Call::receive || posted->peer == peer) return never;
     if (!posted->ok()) return failed_match_sent_us(posted);
     const auto send = inquiry_.sends.find(posted->message);
     return send == inquiry_.sends.end() ? never : send->second->posted_us;
+  }
+
+  /// A contribution names only the owner, who alone can tell it that another contributor is lost.
+  [[nodiscard]] Micros owner_heard_until_us(Posted posted) const {
+    Micros until_us = never;
+    for (const Outage& outage : outages_.at(posted->tag)) {
+      if (posted->posted_us < std::min(outage.end_us, outage.replaced_us))
+        until_us = std::min(until_us, outage.start_us);
+    }
+    return until_us;
   }
 
   /// A receive that fails after matching tells its message's source and size, but not its id. The

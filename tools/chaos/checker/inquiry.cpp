@@ -9,9 +9,9 @@ namespace landfall::chaos {
 namespace {
 
 std::string_view name_of(Call call) {
-  constexpr std::array names{"send",    "receive",    "refused send_copy",
-                             "readmit", "collective", "receive_multicast",
-                             "on_room", "publish",    "get"};
+  constexpr std::array names{"send",       "receive",           "refused send_copy", "readmit",
+                             "collective", "receive_multicast", "on_room",           "publish",
+                             "get",        "contribute"};
   return names.at(static_cast<std::size_t>(call) - 1);
 }
 

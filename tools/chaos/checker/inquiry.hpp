@@ -19,7 +19,8 @@ struct Posted {
 };
 
 inline bool is_collective(const Operation& operation) {
-  return operation.kind == Call::collective || operation.kind == Call::receive_multicast;
+  return operation.kind == Call::collective || operation.kind == Call::receive_multicast ||
+         operation.kind == Call::contribute;
 }
 
 inline bool blames_peer(const Operation& operation) {

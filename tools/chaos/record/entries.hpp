@@ -40,12 +40,12 @@ enum class Call : std::uint8_t {
   receive,  ///< Posted, accepted from an offer, or taken by a subscription.
   refused,  ///< A `send_copy` that found no room, so that its callback must never run.
   readmit,
-  collective,         ///< One that cannot succeed before every member has posted.
-  receive_multicast,  ///< Or a contribution to a reduction, which need not wait for the others
-                      ///< either.
+  collective,  ///< One that cannot succeed before every member has posted.
+  receive_multicast,
   on_room,
-  publish,  ///< Its tag is the key. It withdraws the key's earlier block.
-  get,      ///< One block of it.
+  publish,     ///< Its tag is the key. It withdraws the key's earlier block.
+  get,         ///< One block of it.
+  contribute,  ///< To a reduction. Its tag is the owner.
 };
 
 constexpr Tag tag_for_get(Rank owner, Tag key) { return Tag{owner} << 32U | key; }

@@ -49,15 +49,17 @@ void multicast(Recorder& recorder, Collectives& group, Operation& operation, Ran
 void take_part(Context& context, const Plan& plan, Rank leader) {
   const Rank rank = context.node.rank();
   const RankSet members = plan.members(leader, context.node.size());
-  const bool is_follower = plan.kind >= Plan::Kind::multicast && rank != leader;
+  Call call = Call::collective;
+  if (rank != leader && plan.kind == Plan::Kind::multicast) call = Call::receive_multicast;
+  if (rank != leader && plan.kind == Plan::Kind::reduce) call = Call::contribute;
   Recorder& recorder = context.recorder;
-  Operation& operation =
-      recorder.begin({.message = plan.id,
-                      .peers = members,
-                      .size = plan.items.front().size,
-                      .channel = plan.channel,
-                      .tolerated = ErrorCode::revoked,
-                      .kind = is_follower ? Call::receive_multicast : Call::collective});
+  Operation& operation = recorder.begin({.message = plan.id,
+                                         .tag = call == Call::contribute ? leader : 0,
+                                         .peers = members,
+                                         .size = plan.items.front().size,
+                                         .channel = plan.channel,
+                                         .tolerated = ErrorCode::revoked,
+                                         .kind = call});
   Collectives group(context.node.channel(plan.channel), Sources::of(ranks_in(members)));
   if (plan.kind == Plan::Kind::allreduce) return add_up(recorder, group, operation, rank, {});
   if (plan.kind == Plan::Kind::reduce) return add_up(recorder, group, operation, rank, leader);
