@@ -6,7 +6,8 @@
 any source, which rightly outlasts a close. Usually another rank's send fails and ends the view. In these seeds
 no such send was left, or its rank closed too before it had reached the keeper.
 
-**Fix.** A program that has waited 15 s for a member that has closed asks for the next view. No rule changed.
+**Fix.** A program whose source has closed asks for the next view, but only if no program has a send, commit or view
+pending. A first fix asked after 15 s in any case, which could have hidden a send that hangs.
 
 **Test.** Both seeds pass.
 

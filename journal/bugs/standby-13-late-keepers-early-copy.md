@@ -19,5 +19,7 @@ own host still counted. It may have committed before it died, as `RESTART=1` in 
 **Cost.** One call more for a restart without a keeper. `retire` fails there if it reaches no rank. A late keeper
 needs the operator if most founders were retired or replaced before it came.
 
-The model also assumes that a witness does not go back to
-an earlier copy of the folder, follow a keeper there, and then return.
+The model found one more form: ranks pledge to a keeper on a copy that lacks a retirement, and then return to the
+folder that has it. A rank that knows more than the log now makes no first keeper sure
+(`copy_without_a_retirement_splits.sh`). One lead is left, in the model only (`LATE_KEEPERS` with a death): the only
+rank that was told dies and is excused, while another moves from the keeper of one copy to that of the other.

@@ -7,8 +7,13 @@
 #include "membership/roll_call.hpp"
 
 namespace landfall::membership {
+namespace {
 
 constexpr std::size_t max_cause_bytes = 4096;
+
+std::string file_of_abort(std::uint64_t number) { return fmt::format("abort-{}", number); }
+
+}  // namespace
 
 int abort_status(int code) { return (code & 0xFF) != 0 ? code & 0xFF : 1; }
 
@@ -46,6 +51,29 @@ void call_to_abort(bootstrap::RpcLoop& rpc, const History& log) {
     call_to_abort(rpc, caller != abort.members.end() ? *caller : wire::Member{.run = job.run()},
                   job.places(), static_cast<int>(abort.number));
   }
+}
+
+void request_abort(const bootstrap::PrivateFolder& folder, const Entry& abort) try {
+  const std::string bytes = encode(abort);
+  for (std::uint64_t number = 0;; ++number) {
+    folder.write_once(file_of_abort(number), bytes);
+    if (folder.read(file_of_abort(number)).value_or(bytes) == bytes) return;
+  }
+} catch (const Exception&) {
+  return;  // A keeper that runs remembers it.
+}
+
+std::vector<Entry> requested_aborts(const bootstrap::PrivateFolder& folder, std::uint64_t& next) {
+  std::vector<Entry> aborts;
+  for (; folder.has(file_of_abort(next)); ++next) {
+    try {
+      std::ranges::move(decode(folder.read(file_of_abort(next)).value_or(""), "an abort"),
+                        std::back_inserter(aborts));
+    } catch (const Exception&) {
+      continue;  // It must not keep the keeper from serving.
+    }
+  }
+  return aborts;
 }
 
 void refuse_if_aborted(const History& log) {

@@ -3,6 +3,7 @@
 #include <span>
 #include <string_view>
 
+#include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/rpc/rpc_loop.hpp"
 #include "membership/log.hpp"
 
@@ -23,5 +24,11 @@ void call_to_abort(bootstrap::RpcLoop& rpc, const History& log);
 
 /// Throws if the log has an abort, for a process that is still joining.
 void refuse_if_aborted(const History& log);
+
+/// Leaves the entry in a job folder, for a keeper that is down. It does nothing if that cannot be
+/// written.
+void request_abort(const bootstrap::PrivateFolder& folder, const Entry& abort);
+/// Those from the number `next` on, which it moves past them. It skips a damaged one.
+std::vector<Entry> requested_aborts(const bootstrap::PrivateFolder& folder, std::uint64_t& next);
 
 }  // namespace landfall::membership

@@ -190,6 +190,9 @@ void Desk::take_offer(std::uint64_t index, const Entry& entry, Clock::time_point
   log_.refresh();
   if (index != log_.length()) return;
   if (entry.kind == Entry::Kind::found) {
+    if (std::ranges::any_of(
+            seats_, [this](const auto& each) { return due_abort(each.second).has_value(); }))
+      return;
     const bool is_new = !entry.members.empty() && log_.find(entry.members[0].run) == nullptr;
     if (store(entry) && is_new) seat_for(entry.members[0].run, Origin::founding);
     return;
@@ -230,12 +233,14 @@ void Desk::note_abort(const Entry& abort) {
   if (abort.kind != Entry::Kind::abort || abort.members.size() != 1) return;
   const auto caller = [](const Entry& each) { return each.members[0].life; };
   if (std::ranges::count(aborts_, caller(abort), caller) == 0) aborts_.push_back(abort);
+  for (const Job& job : log_.newest_jobs()) seat_for(job.run());
 }
 
 std::optional<Entry> Desk::due_abort(const Seat& seat) const {
   const Job& job = seat.arbiter.job();
   const auto due = std::ranges::find_if(aborts_, [&](const Entry& abort) {
-    return abort.members[0].run == job.run() && job.holds(abort.members[0]);
+    const wire::Member& caller = abort.members[0];
+    return caller.is_vacancy() || (caller.run == job.run() && job.holds(caller));
   });
   return due == aborts_.end() || log_.abort() ? std::nullopt : std::optional(*due);
 }
@@ -260,8 +265,10 @@ void Desk::decide(Clock::time_point now) {
     Seat& seat = each.second;
     const auto next_entry = [&]() -> std::optional<Entry> {
       seat.mandate.review();
+      if (auto abort = due_abort(seat)) {
+        if (abort->members[0].is_vacancy() || seat.mandate.admit(*abort, now)) return abort;
+      }
       if (!seat.mandate.is_sure()) return std::nullopt;
-      if (auto abort = due_abort(seat)) return abort;
       return seat.mandate.permit(seat.arbiter.decide(now, wait), now);
     };
     log_.append([&] { return watching(seat.mandate, next_entry); });

@@ -28,7 +28,10 @@ void Job::apply(Entry::Kind kind, const wire::Member& member) {
   }
   const wire::Member next = kind == Entry::Kind::retire ? wire::vacancy_after(member) : member;
   if (!next.supersedes(present)) return;
-  if (!present.is_vacancy() || wire::vacancy_behind(next).supersedes(present)) ++endings_;
+  if (!present.is_vacancy() || wire::vacancy_behind(next).supersedes(present)) {
+    ++endings_;
+    if (present.is_vacancy() || !has_finished_[member.rank]) ++forced_endings_;
+  }
   if (kind == Entry::Kind::replace) replacements_.insert(member.life);
   present = next;
   changed_at_[member.rank] = ++changes_;

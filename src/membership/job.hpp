@@ -91,6 +91,8 @@ class Job {
   [[nodiscard]] std::vector<wire::Member> vacancies() const;
   /// Counts the changes to `vacancies`.
   [[nodiscard]] std::uint64_t endings() const { return endings_; }
+  /// The same, without those that end only a process which had finished.
+  [[nodiscard]] std::uint64_t forced_endings() const { return forced_endings_; }
   /// Counts the changes to `places`.
   [[nodiscard]] std::uint64_t changes() const { return changes_; }
   /// The count at that rank's last change.
@@ -124,6 +126,7 @@ class Job {
   std::vector<std::uint64_t> changed_at_;
   std::set<std::uint64_t> replacements_;
   std::uint64_t endings_ = 0;
+  std::uint64_t forced_endings_ = 0;
   std::uint64_t changes_ = 0;
   ViewStart view_;
   std::optional<Checkpoint> checkpoint_;

@@ -10,6 +10,7 @@
 #include "bootstrap/rpc/listener.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
+#include "membership/abort.hpp"
 #include "membership/keeper_line.hpp"
 #include "membership/roll_call.hpp"
 
@@ -41,7 +42,6 @@ Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSet
              std::bind_front(&bootstrap::Interfaces::owns, bootstrap::Interfaces()),
              settings.may_finish}) {
   if (retires_the_crashed_ || !is_launchers_) lifelines_.emplace();
-  if (folder_ && !is_launchers_) requested_aborts_ = requested_aborts_in(launch_.job_dir);
   std::uint16_t port = settings.port;
   const bootstrap::Interfaces interfaces;
   const bool is_named = !launch_.interface.empty();
@@ -173,14 +173,12 @@ void Keeper::mend_folder() {
 }
 
 void Keeper::look_for_aborts() {
-  for (const Entry& abort : requested_aborts_->read(aborts_read_)) {
-    desk_.note_abort(abort);
-    ++aborts_read_;
-  }
+  const bootstrap::PrivateFolder folder(launch_.job_dir);
+  for (const Entry& abort : requested_aborts(folder, aborts_read_)) desk_.note_abort(abort);
 }
 
 void Keeper::take_turn() {
-  if (requested_aborts_ && Clock::now() >= next_mending_) look_for_aborts();
+  if (folder_ && !is_launchers_ && Clock::now() >= next_mending_) look_for_aborts();
   try {
     desk_.decide(Clock::now());
   } catch (const bootstrap::FullFolder&) {

@@ -80,7 +80,6 @@ class Keeper {
   bool retires_the_crashed_;
   std::shared_ptr<KeptFolder> folder_;  ///< Null if the job has none.
   Clock::time_point next_mending_{};
-  std::shared_ptr<Storage> requested_aborts_;  ///< Null without a folder, and in a launcher.
   std::uint64_t aborts_read_ = 0;
   Clock::time_point had_room_at_ = Clock::now();
   bool is_unrivalled_ = false;  ///< The folder names another keeper, which is not there.

@@ -32,6 +32,8 @@ bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire:
     pledges_.clear();
   }
   if (report.keeper != identity_ || report.term != term_) return false;
+  // A command has written that to another copy of the folder, which may get a keeper too.
+  if (!is_sure_ && report.knows_more && !report.knows_a_sure_keeper) return false;
   // One that has made this keeper sure before says nothing of the keepers since.
   const bool is_used_up = report.legacy.term < sure_term_;
   pledges_[sender.life] = {length, now, is_used_up ? wire::Legacy{} : report.legacy};
@@ -172,14 +174,18 @@ bool Mandate::were_left_behind(const Roster& pledged, const Roster& missing) con
 /// folder of its own. Only the side that has most of the founders may then get a sure keeper.
 Roster Mandate::rival_founders() const {
   if (follows_a_sure_keeper_ || was_sure() || job_.view().number > 0) return {};
-  Roster rivals = job_.founders();
-  std::erase_if(rivals, std::mem_fn(&wire::Member::is_vacancy));
-  if (rivals.empty()) return {};
-  const std::size_t founders = rivals.size();
-  const Rank lowest = rivals.front().rank;
-  std::erase_if(rivals, [this](const auto& each) { return job_.holds(each) || is_dead(each); });
-  const bool wins_a_tie = !rivals.empty() && rivals.front().rank == lowest;
-  return 2 * rivals.size() + (wins_a_tie ? 1 : 0) > founders ? rivals : Roster{};
+  Roster ours;
+  Roster rivals;
+  for (const wire::Member& founder : job_.founders()) {
+    // A close counts for neither side. One that is excused may have made the other's keeper sure.
+    const bool is_excused = excused_.contains(founder.life);
+    if (founder.is_vacancy() || (is_dead(founder) && !is_excused)) continue;
+    (job_.holds(founder) && !is_excused ? ours : rivals).push_back(founder);
+  }
+  const bool wins_a_tie = !ours.empty() && !rivals.empty() && ours[0].rank < rivals[0].rank;
+  if (ours.size() + (wins_a_tie ? 1 : 0) > rivals.size()) return {};
+  std::erase_if(rivals, std::bind_front(&Mandate::is_dead, this));
+  return rivals;
 }
 
 void Mandate::count_pledges() {
@@ -321,7 +327,6 @@ Roster Mandate::unheard(Clock::time_point now) const {
   std::erase_if(unheard, [&](const wire::Member& process) {
     return is_dead(process) || is_heard(process, now);
   });
-  std::ranges::copy(rival_founders(), std::back_inserter(unheard));
   return unheard;
 }
 
@@ -330,8 +335,12 @@ std::vector<wire::Member> Mandate::doubts(Clock::time_point now) const {
 }
 
 Backing Mandate::backing(Clock::time_point now) const {
-  if (origin_ == Origin::launcher || was_unkept_) return {};
-  return {is_sure_ ? anchored_at_ : 0, unheard(now)};
+  if (origin_ == Origin::launcher) return {};
+  Backing backing{.unheard = unheard(now)};
+  if (!was_unkept_) backing.changes = is_sure_ ? anchored_at_ : 0;
+  for (const wire::Member& founder : awaits_a_member_ ? rival_founders() : Roster{})
+    backing.unheard.push_back(wire::vacancy_after(founder));
+  return backing;
 }
 
 std::size_t Mandate::heard_ranks(Clock::time_point now) const {

@@ -5,10 +5,10 @@
 #include <set>
 #include <thread>
 
-#include "bootstrap/directory/full_folder.hpp"
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/text.hpp"
+#include "membership/abort.hpp"
 #include "membership/keeper_line.hpp"
 #include "membership/kept_folder.hpp"
 #include "membership/transcript.hpp"
@@ -37,17 +37,13 @@ std::vector<Entry> read_some(std::uint64_t from, At at) {
 
 class FolderStorage final : public Storage {
  public:
-  explicit FolderStorage(const std::string& path,
-                         std::string (*file_of)(std::uint64_t) = file_of_entry)
-      : folder_(path), file_of_(file_of) {
-    folder_.claim();
-  }
+  explicit FolderStorage(const std::string& path) : folder_(path) { folder_.claim(); }
 
   std::vector<Entry> read(std::uint64_t from) override {
     return read_some(from, [this](std::uint64_t index) -> std::optional<Entry> {
-      const auto bytes = folder_.read(file_of_(index));
+      const auto bytes = folder_.read(file_of_entry(index));
       if (!bytes) return std::nullopt;
-      const std::string path = folder_.path() + '/' + file_of_(index);
+      const std::string path = folder_.path() + '/' + file_of_entry(index);
       std::vector<Entry> entries = decode(*bytes, path);
       if (entries.size() != 1) bootstrap::give_up("the job's log is damaged, in {}", path);
       return std::move(entries.front());
@@ -55,12 +51,11 @@ class FolderStorage final : public Storage {
   }
 
   void offer(std::uint64_t index, const Entry& entry) override {
-    folder_.write_once(file_of_(index), encode(entry));
+    folder_.write_once(file_of_entry(index), encode(entry));
   }
 
  private:
   bootstrap::PrivateFolder folder_;
-  std::string (*file_of_)(std::uint64_t);
 };
 
 class MemoryStorage final : public Storage {
@@ -157,7 +152,8 @@ class GuardedFolder final : public Storage {
       return;
     }
     if (!keeper && !needs_keeper(entry)) return files_.offer(index, entry);
-    if (entry.kind == Entry::Kind::abort && !keeper_) request_abort(entry);
+    // The caller exits in a moment, whether or not a keeper has answered by then.
+    if (entry.kind == Entry::Kind::abort && !keeper_) request_abort(folder_, entry);
     try {
       if (!keeper_) keeper_ = reach_keeper_();
       keeper_->offer(index, entry);
@@ -165,7 +161,10 @@ class GuardedFolder final : public Storage {
       throw;
     } catch (const KeeperUnreachable&) {
       // This may be a copy from before the first view, of a job that has had many since.
-      const bool is_harmless = entry.kind == Entry::Kind::found || entry.kind == Entry::Kind::abort;
+      std::uint64_t first = 0;
+      const bool is_harmless =
+          entry.kind == Entry::Kind::abort ||
+          (entry.kind == Entry::Kind::found && requested_aborts(folder_, first).empty());
       if (needs_keeper(entry) || !is_harmless) throw;
       files_.offer(index, entry);
     }
@@ -212,19 +211,6 @@ class GuardedFolder final : public Storage {
     return false;  // The ranks of a job without views need not reach it.
   }
 
-  /// The caller exits in a moment, whether or not a keeper has answered by then.
-  void request_abort(const Entry& abort) const try {
-    const auto requests = requested_aborts_in(folder_.path());
-    for (std::uint64_t index = 0;;) {
-      requests->offer(index, abort);
-      const std::vector<Entry> present = requests->read(index);
-      if (present.empty() || encode(present.front()) == encode(abort)) return;
-      index += present.size();
-    }
-  } catch (const bootstrap::FullFolder&) {
-    return;  // A keeper that runs remembers it until there is room.
-  }
-
   /// Ranks that use views have copies of the log, with which the entry could clash.
   [[nodiscard]] bool needs_keeper(const Entry& entry) const {
     return uses_views_ || std::ranges::any_of(entry.members, [this](const wire::Member& member) {
@@ -257,11 +243,6 @@ std::string name_the_unheard(Storage& storage, const wire::Run& run) try {
 
 std::shared_ptr<Storage> storage_in_folder(const std::string& path) {
   return std::make_shared<FolderStorage>(path);
-}
-
-std::shared_ptr<Storage> requested_aborts_in(const std::string& path) {
-  return std::make_shared<FolderStorage>(
-      path, [](std::uint64_t index) { return fmt::format("abort-{}", index); });
 }
 
 std::shared_ptr<Storage> storage_for_keeper(const Options& options) {

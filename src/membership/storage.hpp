@@ -81,8 +81,6 @@ class KeeperRestarted : public Exception {
 std::string file_of_entry(std::uint64_t index);
 /// A file for each entry, in a job folder. Threads may share it.
 std::shared_ptr<Storage> storage_in_folder(const std::string& path);
-/// In a job folder, the aborts that ranks have asked for. A keeper that was down finds them there.
-std::shared_ptr<Storage> requested_aborts_in(const std::string& path);
 /// The job folder if there is one, and otherwise this process's memory. Threads may share it.
 std::shared_ptr<Storage> storage_for_keeper(const Options& options);
 

@@ -17,7 +17,8 @@ struct Header {
   std::uint16_t is_over = 0;
   std::uint16_t is_ready = 0;
   std::uint16_t has_commit = 0;
-  std::uint16_t knows_a_sure_keeper = 0;
+  std::uint8_t knows_a_sure_keeper = 0;
+  std::uint8_t knows_more = 0;
   Legacy legacy{};
   std::uint64_t keeper = 0;
   std::uint64_t term = 0;
@@ -47,6 +48,7 @@ std::string encode(const ViewReport& report) {
                       report.is_ready,
                       report.commit.has_value(),
                       report.knows_a_sure_keeper,
+                      report.knows_more,
                       report.legacy,
                       report.keeper,
                       report.term,
@@ -83,7 +85,8 @@ std::optional<ViewReport> decode_view_report(std::string_view bytes) {
                     header.is_settling != 0,
                     header.call_ms,
                     header.uses_views != 0,
-                    header.knows_a_sure_keeper != 0};
+                    header.knows_a_sure_keeper != 0,
+                    header.knows_more != 0};
 }
 
 }  // namespace landfall::wire

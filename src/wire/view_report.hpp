@@ -69,6 +69,7 @@ struct ViewReport {
   std::uint32_t call_ms = 0;  ///< How long its calls to the keeper have lately taken.
   bool uses_views = true;     ///< Until its program does, the report is only a pledge.
   bool knows_a_sure_keeper = false;  ///< The rank has been pledged to one, now or earlier.
+  bool knows_more = false;  ///< A fence has told it of an ending that its copy of the log lacks.
 
   bool operator==(const ViewReport&) const = default;
 };

@@ -225,6 +225,8 @@ TEST_F(Keepers, ThatAreAJobsFirstNeedMostOfItsFoundersOrHalfWithTheLowest) {
   EXPECT_EQ(next_view(rival, {2, 3}), 0U);
   EXPECT_EQ(members[2].follower.word().standing, Standing::unsure);
   declare_dead(rival, {process(0)});
+  EXPECT_EQ(next_view(rival, {2, 3}), 0U);
+  declare_dead(rival, {process(1)});
   EXPECT_EQ(next_view(rival, {2, 3}), 1U);
 }
 

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "bootstrap/directory/directory.hpp"
+#include "membership/abort.hpp"
 #include "membership/desk.hpp"
 #include "membership/keeper.hpp"
 #include "membership/keeper_line.hpp"
@@ -205,6 +206,17 @@ TEST(LogInAFolder, OfALauncherGivesNoLostIndexOutAgain) {
   EXPECT_EQ(launcher.length(), 2U);
   command.end_ranks(Kind::finish, std::array{Rank{1}});
   EXPECT_EQ(command.length(), 3U);
+}
+
+TEST(LogInAFolder, KeepsAbortsPastADamagedOne) {
+  const test::TemporaryFolder folder;
+  const bootstrap::PrivateFolder files(folder.path());
+  files.write("abort-0", "");
+  files.write("abort-1", "damaged");
+  request_abort(files, {Kind::abort, {process(1)}, 7});
+  std::uint64_t next = 0;
+  EXPECT_EQ(requested_aborts(files, next).at(0).number, 7U);
+  EXPECT_EQ(next, 3U);
 }
 
 TEST(LogInAFolder, GivesEachOfManyWritersAGenerationOfItsOwn) {

@@ -11,7 +11,8 @@
  * NO_LEGACIES leaves out the ends of keepers, which makes room for a deeper search.
  *
  * With LATE_KEEPERS the job has begun without one, and keeper 0 never runs. Before a keeper starts
- * on a copy of the folder from that time, commands may retire any ranks there.
+ * on a copy of the folder from that time, commands may retire any ranks there. With
+ * ONE_FOLDER_EACH, no rank moves from one copy to another.
  *
  * It checks that of any two logs on which ranks have relied, one is a beginning of the other. So no
  * view's number is given out twice, and no commit that has succeeded is lost.
@@ -83,7 +84,7 @@ short copy[RANKS], legacy[RANKS], next_legacy[RANKS];
 byte term[RANKS];
 byte spared, next_spared; /* Those whose keeper has said that it does nothing with rank 0 alone. */
 byte dead, excused, present = FOUNDERS, veterans = FOUNDERS;
-byte has_met_a_keeper, knows_a_sure_keeper; /* Only with LATE_KEEPERS. */
+byte fenced[RANKS], has_met_a_keeper, knows_a_sure_keeper; /* Only with LATE_KEEPERS. */
 short relied_on;
 
 inline choose_anchors() {
@@ -113,7 +114,8 @@ inline call() {
   log[k] = max(log[k], copy[r]); copy[r] = log[k];
   next_legacy[r] = 0;
   next_spared = (next_spared & ~only(r)) | (spares_its_host(k) -> only(r) : 0);
-  pledged[k] = pledged[k] | only(r);
+  pledged[k] = pledged[k] |
+               ((fenced[r] & holders(log[k])) == 0 || has(sure, k) || has(knows_a_sure_keeper, r) -> only(r) : 0);
 #ifdef LATE_KEEPERS
 #ifndef NO_WITNESS
   has_met_a_keeper = has_met_a_keeper | only(r);
@@ -128,22 +130,25 @@ inline call() {
 #endif
 }
 
+/* Three ranks can tie only as one against one. */
+#define outnumbers(ours, rivals) (((rivals) & ~excused) == 0 || count_of(ours) + ((ours) != 0 && (ours) < (rivals)) > count_of(rivals))
 #if defined(LATE_KEEPERS) && !defined(FEW_FOUNDERS)
-#define has_no_rivals(k) ((pledged[k] & holders(log[k]) & knows_a_sure_keeper) != 0 || 2 * count_of(holders(log[k])) > RANKS)
+#define has_no_rivals(k) ((pledged[k] & holders(log[k]) & knows_a_sure_keeper) != 0 || outnumbers(living(k), EVERYONE & ~(living(k) | ended[k])))
 #else
 #define has_no_rivals(k) true
 #endif
 
-/* Rank r is the witness. It uses this copy of the folder from now on, or a later one. */
+/* Rank r is the witness, and gets the fence. */
 inline retire_without_a_keeper() {
   select(r : 0 .. RANKS - 1);
   if
   :: log[k] == 0 && !has(dead | has_met_a_keeper, r) ->
-     term[r] = k; append((r + 1) % 3 + 1);
+     append((r + 1) % 3 + 1);
      if
      :: append((r + 2) % 3 + 1)
      :: skip
-     fi
+     fi;
+     fenced[r] = fenced[r] | named_in(log[k])
   :: skip
   fi
 }
@@ -226,6 +231,9 @@ end:
        select(k : 0 .. KEEPERS - 1);
        if
        :: has(running, k) && has(present & ~dead, r) &&
+#ifdef ONE_FOLDER_EACH
+          (term[r] == 0 || term[r] == k) &&
+#endif
 #ifndef NO_TERMS
           term[r] <= k &&
 #endif
@@ -268,6 +276,8 @@ end:
           :: has(pledged[k], r) -> ended[k] = ended[k] | only(r)
 #ifdef RESTART_VOUCHES
           :: excused = dead
+#elif defined(LATE_KEEPERS)
+          :: relied_on == 0 -> excused = dead
 #else
           :: dead == only(r) && holders(relied_on) != dead -> excused = dead
 #endif

@@ -102,10 +102,17 @@ class Scribe {
   void abort(int code, const std::string& cause) {
     try {
       membership::enter_abort(log_, {}, code, cause);
-    } catch (const membership::KeeperUnreachable&) {
-      // The abort also ends the ranks that put this command through to the keeper.
+    } catch (const Exception& error) {
+      // The ranks can end without the entry, and a keeper makes that once it can.
+      for (const membership::Job& job : log_.newest_jobs())
+        membership::call_to_abort(rpc_, {.run = job.run()}, job.places(), code);
+      rpc_.finish_calls();
       if (has_job_ended()) return;
-      throw;
+      // No keeper refuses an operator's abort.
+      if (dynamic_cast<const membership::EntryRefused*>(&error) == nullptr) throw;
+      throw std::runtime_error(
+          "some ranks may still run, since the keeper cannot write to its log. Its output says "
+          "why");
     }
     membership::call_to_abort(rpc_, log_);
     rpc_.finish_calls();
@@ -114,10 +121,13 @@ class Scribe {
   /// `last_commit` is empty unless the operator states it.
   void retire(const std::string& list, bool are_dead, const std::string& last_commit) {
     const membership::Job& newest = log_.jobs().back();
-    const std::vector<Rank> ranks = parse_ranks(list, newest.size());
+    const std::vector<Rank> listed = parse_ranks(list, newest.size());
+    std::vector<Rank> ranks = listed;
     // They are chosen once, so that a replacement which gets in first is not ended in their place.
     std::vector<membership::Roster> by_stage;
-    membership::Roster named;
+    membership::Roster named = are_dead ? awaited_founders(newest, ranks) : membership::Roster{};
+    // The word is then about the founder, and not about a replacement that the keeper hears.
+    for (const wire::Member& founder : named) std::erase(ranks, founder.rank);
     for (const membership::Job& stage : log_.newest_jobs()) {
       for (const Rank rank : ranks) {
         if (rank < stage.size()) named.push_back(stage.roster()[rank]);
@@ -130,9 +140,12 @@ class Scribe {
     const Clock::time_point end =
         Clock::now() + membership::idle_report_period(newest.size()) + patience;
     for (;; std::this_thread::sleep_for(100ms)) {
-      if (last_commit == last_commit_of(newest))
-        tell_the_keeper(membership::Request::excuse, named);
-      if (try_to_retire(by_stage.back())) break;
+      log_.refresh();
+      const bool is_vouched_for = last_commit == last_commit_of(newest);
+      if (is_vouched_for) tell_the_keeper(membership::Request::excuse, named);
+      if ((is_vouched_for || last_commit.empty()) && try_to_retire(by_stage.back()) &&
+          (!are_dead || awaited_founders(newest, listed).empty()))
+        break;
       if (Clock::now() < end) continue;
       throw std::runtime_error(explain_refusal(newest, are_dead, last_commit) +
                                name_the_unheard(log_.storage(), newest.run()));
@@ -162,6 +175,23 @@ class Scribe {
       if (are_gone) return true;
     }
     return false;
+  }
+
+  /// The vacancies after those ranks' founders, if the keeper lacks their word and no other of
+  /// theirs.
+  membership::Roster awaited_founders(const membership::Job& job,
+                                      const std::vector<Rank>& ranks) try {
+    membership::KeeperLine line(job_, secret_);
+    const auto unheard = line.ask(membership::Request::inquire, 0, {}, relays_(), job.run())
+                             .enclosed<wire::Member>();
+    membership::Roster founders;
+    std::ranges::copy_if(unheard, std::back_inserter(founders), [&](const wire::Member& each) {
+      return each.is_vacancy() && std::ranges::count(ranks, each.rank) > 0 &&
+             std::ranges::count(unheard, each.rank, &wire::Member::rank) == 1;
+    });
+    return founders;
+  } catch (const membership::KeeperUnreachable&) {
+    return {};
   }
 
   void tell_the_keeper(membership::Request request, const membership::Roster& dead) try {

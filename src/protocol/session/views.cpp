@@ -101,6 +101,9 @@ void Views::take_stock(std::span<const wire::Member> holders, bool is_asking,
     if (!holder.is_vacancy() && peer.member.life == holder.life && peer.has_left)
       report.closed.push_back(holder.rank);
   }
+  report.knows_more = std::ranges::any_of(holders, [this](const wire::Member& holder) {
+    return context_.peer(holder.rank).member.supersedes(holder);
+  });
   if (!are_used() || !is_over_) return;
   report.is_ready = is_asking && !has_operations();
   for (const wire::Member& holder : holders) {

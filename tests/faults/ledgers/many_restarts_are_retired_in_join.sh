@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # I3, V7: a model-made test. Of 200 idle ranks on two cores, 50 close (control: are killed), and the rest get a view.
 # The 50 are then restarted together, with no fault. All must join.
-# Known issue: healthy replacements failed
 # Heavy: it starts 200 ranks.
 # Busy: the roll calls use both cores.
 source "$(dirname "$0")/../keeper/lib.sh"

@@ -12,7 +12,6 @@ using protocol::Operation;
 
 constexpr Duration round_period = 300ms;
 constexpr Duration look_period = 50ms;
-constexpr Duration patience_after_a_close = 15s;
 
 std::vector<Rank> members_of(const membership::ViewStart& view) {
   std::vector<Rank> members;
@@ -20,12 +19,6 @@ std::vector<Rank> members_of(const membership::ViewStart& view) {
     if (!place.is_vacancy()) members.push_back(place.rank);
   }
   return members;
-}
-
-Rank member_before(Rank rank, const membership::ViewStart& view) {
-  const std::vector<Rank> members = members_of(view);
-  const auto own = std::ranges::find(members, rank);
-  return own == members.begin() ? members.back() : *std::prev(own);
 }
 
 }  // namespace
@@ -75,10 +68,6 @@ void Program::take_stock() {
       was_retired_ = true;
       return close();
     }
-    // A close does not end the view, and a receive from any member outlasts it.
-    if (!is_asking_ && follower_.taken_view() == view_.number &&
-        world_.now() > std::max(progressed_at_, view_began_) + patience_after_a_close)
-      is_asking_ = engine.peers()[member_before(self_.rank, view_)].has_left;
     wire::ViewReport report = follower_.blank_report();
     if (commit_) report.commit = commit_->second;
     engine.views().take_stock(follower_.job().places(), may_regroup_, report);
@@ -160,6 +149,17 @@ void Program::begin_round(std::uint64_t round) {
   });
 }
 
+bool Program::only_receives() const {
+  return pending_sends_ == 0 && !commit_ && !is_asking_ && !reported_.is_over;
+}
+
+void Program::ask_if_its_source_has_closed() {
+  const std::vector<Rank> members = members_of(view_);
+  const auto own = std::ranges::find(members, self_.rank);
+  const Rank source = own == members.begin() ? members.back() : *std::prev(own);
+  process_.post([this, source](Engine& engine) { is_asking_ |= engine.peers()[source].has_left; });
+}
+
 void Program::ask_after_a_task(std::uint64_t failed_view) {
   later(world_.random.between(0s, longest_task_),
         [=, this] { is_asking_ = is_asking_ || follower_.taken_view() == failed_view; });
@@ -187,7 +187,9 @@ void Program::send(std::uint64_t view, Rank to, Tag tag) {
   auto stamp = std::make_unique<Stamp>(Stamp{self_, view});
   Operation& send = make_operation(Operation::Kind::send, view, to, tag, *stamp);
   send.size = sizeof(Stamp);
+  if (view != 0) ++pending_sends_;
   send.callback = [this, view, stamp = std::move(stamp)](const Completion& done) {
+    if (view != 0) --pending_sends_;
     if (!done.ok() && view != 0) ask_after_a_task(view);
   };
   process_.post(send);

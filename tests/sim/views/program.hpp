@@ -40,6 +40,10 @@ class Program {
   /// When it last finished a round.
   [[nodiscard]] Time progressed_at() const { return progressed_at_; }
 
+  /// Whether it waits for nothing but a message, in a view that has not ended.
+  [[nodiscard]] bool only_receives() const;
+  void ask_if_its_source_has_closed();
+
  private:
   /// Runs `action` after `delay` and any pause, unless the process has ended by then.
   void later(Duration delay, Function<void()> action);
@@ -72,6 +76,7 @@ class Program {
   std::optional<std::pair<std::uint64_t, std::uint64_t>> commit_;  ///< Its view and number.
   bool is_running_ = true;
   bool was_retired_ = false;
+  unsigned pending_sends_ = 0;
   bool is_asking_ = true;
   bool may_regroup_ = false;
 };

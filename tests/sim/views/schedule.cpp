@@ -131,8 +131,10 @@ class ViewJob {
 
   Outcome conclude() {
     for (Duration left = time_to_settle;
-         left > 0s && (left > time_to_settle - 16s || !hangs().empty()); left -= 1s)
+         left > 0s && (left > time_to_settle - 16s || !hangs().empty()); left -= 1s) {
+      if (left == 20s) end_vain_receives();
       world_.run_for(1s);
+    }
     if (const std::string hang = hangs(); must_go_on_ && !hang.empty())
       stage_.verdict.add("views_go_on", "{}", hang);
     witness_.conclude();
@@ -287,6 +289,18 @@ class ViewJob {
     for (const Program& program : programs_) {
       if (program.was_retired() && std::ranges::count(excused, program.self().rank) == 0)
         stage_.verdict.add("retires_the_fewest", "rank {} was retired", program.self().rank);
+    }
+  }
+
+  /// A receive from any member rightly outlasts a close. If the library owes nobody anything else,
+  /// it is for the programs to give up on the rank that has closed.
+  void end_vain_receives() {
+    const auto is_owed = [](const Program& each) {
+      return each.is_running() && !each.only_receives();
+    };
+    if (std::ranges::any_of(programs_, is_owed)) return;
+    for (Program& program : programs_) {
+      if (program.is_running()) program.ask_if_its_source_has_closed();
     }
   }
 
