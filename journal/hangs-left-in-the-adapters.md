@@ -8,9 +8,10 @@ only possible rescue would break.
 | A oneTBB callback waits or loops until a later one has run, and no thread is free. The same on an OpenMP team of one, with a future | Run the later callback, which is the program's code, under a thread number that is in use | One whose callback keeps data under its number, and makes the same wait for a thread of its own. [The attempt](patches/onetbb-spare-threads.patch) gave wrong sums in `runtimes/onetbb_spare_shares_an_index` and three more scripts |
 | All threads wait inside oneTBB nodes that have a priority | Such a thread takes only tasks that were spawned inside the arena, and a full arena lets nobody in. Resuming a suspended runner should reach it. This was not built | It would also reach a thread inside `isolate`, which the manual advises for a task that holds a lock |
 | A callback cancels the callbacks' context. This ends the process, with the cause | Reset the context, or use one from a pool | A task group stays a child of the context in which it was first used, so the cancel has dropped other callbacks' tasks. A context for each callback [needs oneTBB's private types](onetbb-public-interface.md) |
-| Below `MPI_THREAD_MULTIPLE`, ranks start in turn, or the program's requests must move while it sleeps | Raise the level inside `MPI_Init_thread` | One that uses windows over TCP. With Open MPI 4.1.4 and `--mca osc ^ucx`, a plain MPI program's `MPI_Win_create` succeeded at `MPI_THREAD_SERIALIZED`, and aborted at `MPI_THREAD_MULTIPLE` |
-| The same start | Finish the exchange at the program's next wait in StarPU | One whose rank computes after its start. Its peers have joined by then, and lose it |
-| StarPU-MPI starts before `MPI_Comm_dup` on one rank, and after it on another | Exchange the addresses inside `MPI_Init`, or by point-to-point messages | One with ranks that lack the library, or with a receive of `MPI_ANY_TAG` |
+| Below `MPI_THREAD_MULTIPLE`, the program's own MPI requests must move while it spins on a flag | Enter MPI whenever StarPU-MPI's thread would: [the attempt](patches/enter-mpi-beside-a-busy-thread.patch) | One that is inside MPI while a receive is pending, which spins too. [Over UCX it crashed](bugs/adapters-08-own-mpi-stalls.md) |
+| The same | Raise the level inside `MPI_Init_thread` | One that uses windows over TCP. With Open MPI 4.1.4 and `--mca osc ^ucx`, a plain MPI program's `MPI_Win_create` succeeded at `MPI_THREAD_SERIALIZED`, and aborted at `MPI_THREAD_MULTIPLE` |
+| With no table of names from PMIx, as under `srun`, ranks start StarPU-MPI in turn below `MPI_THREAD_MULTIPLE` | Finish the exchange at the program's next wait in StarPU | One whose rank computes after its start. Its peers have joined by then, and lose it |
+| With no such table, it starts before `MPI_Comm_dup` on one rank, and after it on another | Exchange the addresses inside `MPI_Init`, or by point-to-point messages | One with ranks that lack the library, or with a receive of `MPI_ANY_TAG` |
 
 ## The oneTBB tests that 444a96f9 removed
 

@@ -3,29 +3,27 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <map>
 #include <thread>
 
 #include "bootstrap/environment.hpp"
 #include "fail.hpp"
+#include "launcher.hpp"
+#include "names.hpp"
 
 namespace landfall::starpu_mpi {
 namespace {
 
 /// One size for all, since a second collective would come among the program's own.
-struct Padded {
-  std::array<char, 2048> text;
-  std::array<char, MPI_MAX_PROCESSOR_NAME> host;
-};
+using Padded = std::array<char, 2048 + MPI_MAX_PROCESSOR_NAME>;
 
 std::atomic<std::size_t> neighbours{1};
 
 std::vector<std::string> all_gather(const std::string& mine, MPI_Comm job, Rank size,
                                     const std::function<void()>& on_started) {
   Padded padded{};
-  if (mine.copy(padded.text.data(), padded.text.size()) < mine.size())
+  if (mine.copy(padded.data(), padded.size()) < mine.size())
     fail("this host has too many addresses. Choose one with LANDFALL_INTERFACE");
-  int length = 0;
-  MPI_Get_processor_name(padded.host.data(), &length);
   std::vector<Padded> gathered(size);
   MPI_Request request = MPI_REQUEST_NULL;
   int result = MPI_Iallgather(&padded, sizeof(Padded), MPI_CHAR, gathered.data(), sizeof(Padded),
@@ -36,12 +34,26 @@ std::vector<std::string> all_gather(const std::string& mine, MPI_Comm job, Rank 
     result = MPI_Test(&request, &is_done, MPI_STATUS_IGNORE);
   }
   if (result != MPI_SUCCESS) fail("the ranks could not exchange addresses: MPI error {}", result);
-  neighbours = std::ranges::count(gathered, padded.host, &Padded::host);
   std::vector<std::string> all;
   all.reserve(size);
-  for (const auto& [text, host] : gathered)
-    all.emplace_back(text.begin(), std::ranges::find(text, '\0'));
+  for (const Padded& text : gathered) all.emplace_back(text.begin(), std::ranges::find(text, '\0'));
   return all;
+}
+
+std::string line_with_this_host() {
+  std::array<char, MPI_MAX_PROCESSOR_NAME> host{};
+  int length = 0;
+  MPI_Get_processor_name(host.data(), &length);
+  return std::string(host.data(), length) + '\n';
+}
+
+/// None if its ranks have several launches, as after `MPI_Comm_spawn`.
+std::optional<std::string> name_of_this_start(MPI_Comm job) {
+  const char* const launch = std::getenv("PMIX_NAMESPACE");
+  const std::vector<int> members = world_ranks_of(job);
+  if (launch == nullptr || std::ranges::count(members, MPI_UNDEFINED) > 0) return std::nullopt;
+  static auto& starts = *new std::map<std::vector<int>, int>;
+  return fmt::format("{}.{}.{}", launch, hash_of(members), ++starts[members]);
 }
 
 }  // namespace
@@ -57,14 +69,22 @@ Options options_for(Rank rank, Rank size) {
   return options;
 }
 
-Options options_for(MPI_Comm job, const std::function<void()>& on_started) {
+Options options_for(MPI_Comm job, const std::function<void(bool uses_mpi)>& on_started) {
   int rank = 0;
   int size = 0;
   MPI_Comm_rank(job, &rank);
   MPI_Comm_size(job, &size);
   Options options = options_for(rank, size);
-  options.exchange = [=](const std::string& mine) {
-    return all_gather(mine, job, size, on_started);
+  options.exchange = [=, name = name_of_this_start(job),
+                      host = line_with_this_host()](const std::string& mine) {
+    std::optional<std::vector<std::string>> all;
+    if (name)
+      all = gather_at_the_launcher(*name, host + mine, rank, size, [&] { on_started(false); });
+    if (!all) all = all_gather(host + mine, job, size, [&] { on_started(true); });
+    neighbours =
+        std::ranges::count_if(*all, [&](const auto& text) { return text.starts_with(host); });
+    for (std::string& text : *all) text.erase(0, text.find('\n') + 1);
+    return *std::move(all);
   };
   return options;
 }

@@ -1,5 +1,6 @@
 #include "mpi_progress.hpp"
 
+#include <fstream>
 #include <mutex>
 
 #include "interpose.hpp"
@@ -17,6 +18,15 @@ void probe() {
   constexpr int unlikely_tag = 32767;  // A probe that finds a message need not move anything.
   for (int step = 0, is_found = 0; step < steps; ++step)
     MPI_Iprobe(0, unlikely_tag, MPI_COMM_SELF, &is_found, MPI_STATUS_IGNORE);
+}
+
+/// MPI's own waits spin.
+bool is_asleep(pid_t thread) {
+  std::ifstream status(fmt::format("/proc/self/task/{}/status", thread));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("State:")) return line.ends_with("(sleeping)");
+  }
+  return false;
 }
 
 }  // namespace
@@ -60,9 +70,13 @@ std::chrono::milliseconds MpiProgress::look() {
 std::future<void> MpiProgress::enter() {
   std::promise<void> done;
   std::future<void> future = done.get_future();
-  transfers_.run_aside([may_share = may_share_, done = std::move(done)]() mutable {
+  transfers_.run_aside([&transfers = transfers_, may_share = may_share_, starter = starter_,
+                        done = std::move(done)]() mutable {
+    // None of these can end meanwhile, since this thread ends them.
+    const Transfers::Counts counts = transfers.counts();
+    const bool starpu_would_poll = counts.resting > counts.over_budget;
     const std::lock_guard lock(inside_mpi);
-    if (may_share || waits > 0) probe();
+    if (may_share || waits > 0 || (starpu_would_poll && is_asleep(starter))) probe();
     done.set_value();
   });
   return future;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <atomic>
 #include <functional>
 #include <future>
@@ -28,7 +30,8 @@ class ProgramWaits {
 };
 
 /// Enters MPI now and then, once transfers or barriers have been pending for a while. Unless
-/// threads may share MPI, it does so only while the program waits.
+/// threads may share MPI, it does so only while the program waits in StarPU, or sleeps at a time
+/// when StarPU-MPI's own thread would be inside MPI.
 class MpiProgress {
  public:
   MpiProgress(Transfers& transfers, std::function<bool()> is_needed);
@@ -43,6 +46,7 @@ class MpiProgress {
   Transfers& transfers_;
   std::function<bool()> is_needed_;
   const bool may_share_ = threads_may_share_mpi();
+  const pid_t starter_ = gettid();
   std::atomic<bool> wants_a_moment_{false};
   bool was_needed_ = false;
   std::future<void> entry_;

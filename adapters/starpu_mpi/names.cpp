@@ -78,10 +78,7 @@ void name_a_child(MPI_Comm parent, MPI_Comm child) {
 /// For one whose makers are just its members, who count what they have made together.
 void name_by_members(MPI_Comm parent, int tag, MPI_Comm child) {
   if (child == MPI_COMM_NULL) return;
-  MPI_Group world = MPI_GROUP_NULL;
-  MPI_Comm_group(MPI_COMM_WORLD, &world);
-  std::vector<int> makers = ranks_in(world, child);
-  MPI_Group_free(&world);
+  std::vector<int> makers = world_ranks_of(child);
   makers.push_back(tag);
   if (const Name* const name = find(parent)) makers.push_back(static_cast<int>(name->value));
   const std::uint64_t hash = hash_of(makers);
@@ -151,6 +148,14 @@ std::vector<int> ranks_in(MPI_Group whole, MPI_Comm communicator,
   std::vector<int> ranks(size);
   MPI_Group_translate_ranks(group, size, members.data(), whole, ranks.data());
   MPI_Group_free(&group);
+  return ranks;
+}
+
+std::vector<int> world_ranks_of(MPI_Comm communicator) {
+  MPI_Group world = MPI_GROUP_NULL;
+  MPI_Comm_group(MPI_COMM_WORLD, &world);
+  std::vector<int> ranks = ranks_in(world, communicator);
+  MPI_Group_free(&world);
   return ranks;
 }
 

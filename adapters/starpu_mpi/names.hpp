@@ -30,6 +30,7 @@ bool claim_mpi_barrier(BarrierName name);
 /// The rank in `whole` of each member, or `MPI_UNDEFINED`.
 std::vector<int> ranks_in(MPI_Group whole, MPI_Comm communicator,
                           int (*group_of)(MPI_Comm, MPI_Group*) = MPI_Comm_group);
+std::vector<int> world_ranks_of(MPI_Comm communicator);
 
 std::uint64_t hash_of(const std::vector<int>& numbers);
 

@@ -7,16 +7,16 @@
 namespace landfall::starpu_mpi {
 
 Runtime::Runtime(MPI_Comm job)
-    : options_(options_for(job, [this] { exchange_started_.set_value(); })), communicators_(job) {
+    : options_(options_for(job, [this](bool uses_mpi) { exchange_uses_mpi_.set_value(uses_mpi); })),
+      communicators_(job) {
   mpi_progress_.emplace(
       *transfers_, [this] { return transfers_->counts().pending > 0 || barriers_.are_pending(); });
-  const bool may_join_later = threads_may_share_mpi();
-  const std::future<void> started = exchange_started_.get_future();
+  const bool may_share_mpi = threads_may_share_mpi();
+  std::future<bool> uses_mpi = exchange_uses_mpi_.get_future();
   std::packaged_task<Node()> joining([this] { return join(); });
   node_ = joining.get_future();
   transfers_->run_aside(std::move(joining));
-  started.wait();
-  if (may_join_later) {
+  if (!uses_mpi.get() || may_share_mpi) {
     node_.wait_for(std::chrono::seconds(1));
   } else if (node_.wait_for(options_.warn_after) != std::future_status::ready) {
     fmt::print(stderr,

@@ -17,7 +17,7 @@ namespace landfall::starpu_mpi {
 /// From the start of StarPU-MPI to its shutdown. It keeps no handle of the program's.
 class Runtime {
  public:
-  /// If threads may share MPI, it waits only briefly for the other ranks, and joins them later.
+  /// It waits only briefly for the other ranks, if another thread can join them later.
   explicit Runtime(MPI_Comm job);
   ~Runtime();
 
@@ -35,7 +35,7 @@ class Runtime {
   Node join();
   void handle(const PeerEvent& event);
 
-  std::promise<void> exchange_started_;
+  std::promise<bool> exchange_uses_mpi_;
   const Options options_;
   std::atomic<bool> is_ending_{false};
   Communicators communicators_;

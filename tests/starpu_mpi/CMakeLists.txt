@@ -65,7 +65,8 @@ foreach(case twin_for_each_solve twins_on_different_ranks inter_barrier freed_jo
              packed_sends slow_release no_peer own_mpi own_mpi_serialized start_in_turn no_shutdown
              without_mpirun budget_holds_while_a_rank_works status_has_a_count mixed_barriers
              mixed_barriers_serialized outsider_waits_for_the_barrier request_holds_its_handle
-             forgotten_last_receive)
+             forgotten_last_receive start_in_turn_serialized start_around_dup
+             busy_in_mpi_serialized)
   starpu_mpi_mixed(${case})
 endforeach()
 if(starpu_mpi_VERSION VERSION_LESS 1.4)
@@ -79,6 +80,9 @@ starpu_mpi_mixed(more_than_the_budget)
 starpu_mpi_test(ranks_share_the_largest_budget $<TARGET_FILE:starpu_mpi_mixed> more_than_the_budget)
 set_tests_properties(StarPuMpi.ranks_share_the_largest_budget PROPERTIES PROCESSORS 2
   ENVIRONMENT "RANKS=2;LANDFALL_EARLY_BUDGET=4MiB" PASS_REGULAR_EXPRESSION "never over 1/8 of")
+starpu_mpi_test(start_without_pmix $<TARGET_FILE:starpu_mpi_mixed> start_in_turn)
+set_tests_properties(StarPuMpi.start_without_pmix PROPERTIES PROCESSORS 2
+  ENVIRONMENT "RANKS=2;HIDE_PMIX=1")
 starpu_mpi_mixed(inter_transfer "an inter-communicator is not supported")
 starpu_mpi_mixed(early_exit "landfall-starpu-mpi: [^\n]*rank 1")
 set_property(TEST StarPuMpi.early_exit APPEND PROPERTY

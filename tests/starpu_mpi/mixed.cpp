@@ -5,6 +5,7 @@
 
 #include <unistd.h>
 
+#include <atomic>
 #include <functional>
 
 namespace {
@@ -50,6 +51,18 @@ void start_in_turn() {
   starpu_mpi_shutdown();
 }
 
+/// The second start must not find the addresses of the first.
+void start_around_dup() {
+  for (const int first : {0, 1}) {
+    MPI_Comm copy = MPI_COMM_NULL;
+    if (rank == first) start();
+    MPI_Comm_dup(MPI_COMM_WORLD, &copy);
+    if (rank != first) start();
+    swap_ranks();
+    starpu_mpi_shutdown();
+  }
+}
+
 void no_shutdown() {
   start();
   swap_ranks();
@@ -82,6 +95,12 @@ void own_mpi() {
         expect(answer.holds_only(0), "the answer is intact");
       },
       [&] {
+        static std::atomic<bool> has_come;
+        starpu_mpi_irecv_detached(
+            answer.handle, peer, 1, MPI_COMM_WORLD, [](void*) { has_come = true; }, nullptr);
+        while (!has_come) usleep(100);
+      },
+      [&] {
         ask();
         starpu_mpi_barrier(MPI_COMM_WORLD);
         starpu_mpi_wait(&request, MPI_STATUS_IGNORE);
@@ -102,6 +121,23 @@ void own_mpi() {
   if (rank == 1) starpu_mpi_barrier(MPI_COMM_WORLD);
 }
 
+/// It calls MPI while a receive is pending, as StarPU-MPI on Open MPI allows at this level.
+void busy_in_mpi() {
+  const Vector late(1, 0);
+  starpu_mpi_irecv_detached(late.handle, peer, 1, MPI_COMM_WORLD, nullptr, nullptr);
+  constexpr int count = 1 << 15;
+  const double end = MPI_Wtime() + 1;
+  for (int step = 0, goes_on = 1; goes_on != 0; ++step) {
+    std::vector<int> values(count, step + rank);
+    MPI_Sendrecv_replace(values.data(), count, MPI_INT, peer, 7, peer, 7, MPI_COMM_WORLD,
+                         MPI_STATUS_IGNORE);
+    expect(std::ranges::count(values, step + peer) == count, "MPI's messages are intact");
+    goes_on = MPI_Wtime() < end ? 1 : 0;
+    MPI_Bcast(&goes_on, 1, MPI_INT, 0, MPI_COMM_WORLD);
+  }
+  send(Vector(1, 0), 1);
+}
+
 void early_exit() {
   swap_ranks();
   if (rank == 1) std::exit(0);
@@ -116,14 +152,20 @@ int main(int argc, char** argv) {
   const std::string name = argv[1];
   int level = name.ends_with("serialized") ? MPI_THREAD_SERIALIZED : MPI_THREAD_MULTIPLE;
   MPI_Init_thread(&argc, &argv, level, &level);
+  if (std::getenv("HIDE_PMIX") != nullptr) unsetenv("PMIX_NAMESPACE");
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   peer = 1 - rank;
   const Cases whole{{"freed_job", freed_job},
                     {"outsider", outsider},
                     {"start_in_turn", start_in_turn},
+                    {"start_in_turn_serialized", start_in_turn},
+                    {"start_around_dup", start_around_dup},
                     {"no_shutdown", no_shutdown},
                     {"without_mpirun", without_mpirun}};
-  Cases inner{{"own_mpi", own_mpi}, {"own_mpi_serialized", own_mpi}, {"early_exit", early_exit}};
+  Cases inner{{"own_mpi", own_mpi},
+              {"own_mpi_serialized", own_mpi},
+              {"busy_in_mpi_serialized", busy_in_mpi},
+              {"early_exit", early_exit}};
   inner.merge(communicator_cases());
   inner.merge(transfer_cases());
   inner.merge(wait_cases());

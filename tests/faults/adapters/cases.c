@@ -27,10 +27,12 @@ static void set(void* flag) { __atomic_store_n((int*)flag, 1, __ATOMIC_SEQ_CST);
 static long get(int peer, starpu_mpi_tag_t tag, MPI_Comm comm) {
   long value = -1;
   starpu_data_handle_t handle = handle_of(&value);
-  if (getenv("SLEEPS")) {
+  if (getenv("SLEEPS") || getenv("SPINS")) {
     int is_done = 0;
     starpu_mpi_irecv_detached(handle, peer, tag, comm, set, &is_done);
-    while (!__atomic_load_n(&is_done, __ATOMIC_SEQ_CST)) usleep(1000);
+    while (!__atomic_load_n(&is_done, __ATOMIC_SEQ_CST)) {
+      if (getenv("SLEEPS")) usleep(1000);
+    }
   } else {
     starpu_mpi_recv(handle, peer, tag, comm, MPI_STATUS_IGNORE);
   }

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # As start_in_turn.sh, with MPI_THREAD_SERIALIZED.
-# Known issue: on Landfall it hangs
 source "$(dirname "$0")/lib.sh"
 build_mpi cases
 SERIALIZED=1 compare 2 '' start_in_turn

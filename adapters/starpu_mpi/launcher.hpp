@@ -1,0 +1,22 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "landfall/types.hpp"
+
+namespace landfall::starpu_mpi {
+
+/// Gathers a text from each rank through the table of names that MPI's launcher keeps for PMIx.
+/// That takes no call of MPI, so it needs no place among the program's calls, at any level of
+/// threads.
+///
+/// `name` must be the same on these ranks, and new. It calls `on_started` before it waits for them,
+/// unless there is no such table, in which case it returns nothing.
+std::optional<std::vector<std::string>> gather_at_the_launcher(
+    const std::string& name, const std::string& mine, Rank rank, Rank size,
+    const std::function<void()>& on_started);
+
+}  // namespace landfall::starpu_mpi
