@@ -9,4 +9,6 @@ outlasted the time that ranks give a newcomer.
 
 **Test.** `many_restarts_are_retired_in_join.sh`.
 
+**Wrong guesses.** The first fix also left such endings out of a joiner's answers, so joiners waited for each other.
+
 **Cost.** None.

@@ -34,7 +34,7 @@ wire::Letter make_fence(const wire::Member& sender, Rank target, Rank job_size,
 RollCall::RollCall(const Job& job, const wire::Member& self)
     : job_(job),
       self_(self),
-      vacancies_(job.vacancies()),
+
       holders_(job.size()),
       informant_(self.rank) {
   follow_log();
@@ -43,8 +43,8 @@ RollCall::RollCall(const Job& job, const wire::Member& self)
 void RollCall::follow_log() {
   // A process that had closed sends nothing more, so its replacement is no cause to ask all again.
   const bool have_more_ended =
-      std::exchange(endings_, job_.forced_endings()) != job_.forced_endings();
-  if (have_more_ended) vacancies_ = job_.vacancies();
+      std::exchange(forced_endings_, job_.forced_endings()) != job_.forced_endings();
+  if (std::exchange(endings_, job_.endings()) != job_.endings()) vacancies_ = job_.vacancies();
   for (Rank rank = 0; rank < job_.size(); ++rank) {
     Holder& holder = holders_[rank];
     const bool is_new = holder.life != job_.roster()[rank].life;

@@ -78,6 +78,7 @@ class RollCall {
   wire::Member self_;
   std::vector<wire::Member> vacancies_;
   std::uint64_t endings_ = 0;
+  std::uint64_t forced_endings_ = 0;
   std::vector<Holder> holders_;
   std::set<Rank> missing_;
   std::set<std::pair<Clock::time_point, Rank>> due_;
