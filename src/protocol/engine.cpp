@@ -132,6 +132,12 @@ void Engine::handle_route(const wire::Member& member, const Route& route, bool i
   if (Peer* const peer = find(member)) sessions_.reroute(*peer, route, is_news);
 }
 
+void Engine::handle_trial_step(const wire::Member& member, Duration round_trip,
+                               bool has_reached_peer) {
+  if (Peer* const peer = find(member))
+    sessions_.handle_trial_step(*peer, round_trip, has_reached_peer);
+}
+
 void Engine::handle_stripe(const wire::Member& member, const Route& route) {
   if (Peer* const peer = find(member)) sessions_.add_stripe(*peer, route);
 }

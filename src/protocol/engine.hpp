@@ -90,6 +90,8 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
     connector_.handle_challenge_lost(rank, call);
   }
   void handle_route(const wire::Member& member, const Route& route, bool is_news) override;
+  void handle_trial_step(const wire::Member& member, Duration round_trip,
+                         bool has_reached_peer) override;
   void handle_stripe(const wire::Member& member, const Route& route) override;
   void report_stripe(Rank peer, const Route& route, bool works) override {
     sessions_.report_stripe(peers_[peer], route, works);

@@ -59,6 +59,7 @@ struct Link : Connection {
   Time heard_at{};
   std::int32_t held_up_ms = 0;  ///< For the next frame about the connection.
   Duration first_round_trip{};  ///< In its handshake, with both ends' waits for a core.
+  Duration path_round_trip{};   ///< The same as TCP measured it, without them.
   // What the peer has said of this end's stream, in acknowledgements or by relay.
   std::uint64_t partial_bytes = 0;  ///< Of the frame that is under way.
   Time partial_since = never;

@@ -52,6 +52,9 @@ class Handshake {
   [[nodiscard]] std::span<std::byte> input();
   void read(std::size_t bytes);
 
+  /// For a dialler that has yet to be challenged.
+  void enclose(std::string report) { mine_.report = std::move(report); }
+
   /// What it waits to read.
   [[nodiscard]] Stage stage() const { return stage_; }
   [[nodiscard]] bool finished() const { return stage_ == Stage::done && output().empty(); }

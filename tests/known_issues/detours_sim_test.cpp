@@ -11,14 +11,32 @@ using test::KnownIssue;
 constexpr const char* a_loss = "healthy_pair|had a detour|[0-9] lost [0-9]+ at";
 constexpr Duration for_good = 100s;
 
-TEST(Detour, IsFoundWithARoundTripOfOverASecond) {
+TEST(Detour, IsFoundWithARoundTripOfNearlyTwoSeconds) {
   const KnownIssue issue(a_loss);
-  Script script({.size = 4, .physics = {.latency = 750ms}, .warm_up = 10s});
+  Script script({.size = 4, .physics = {.latency = 950ms}, .warm_up = 10s});
   for (const Rank rank : ranks(0, 4)) script.scale_deadlines(rank, 60s);
   script.cut_both_ways(0, 1, for_good);
   script.run_until_done(script.transfer(0, 1).send);
   script.run_for(1s);
   EXPECT_THAT(script.losses(), IsEmpty());
+}
+
+/// Only two ranks can relay for rank 0, and every host waits for a core.
+TEST(Detour, IsFoundForADozenPeersAtOnceAmongBusyHosts) {
+  constexpr Rank size = 16;
+  sweep(100ms, 500ms, 100ms, [](Duration gap) {
+    const KnownIssue issue(a_loss);
+    Script script({.size = size, .config = {.eager_bytes = 1024}});
+    for (const Rank rank : ranks(0, size)) script.starve(rank, gap + rank * 1ms, 30s);
+    script.run_for(2s);
+    for (const Rank peer : ranks(3, size)) {
+      script.cut_both_ways(0, peer, 30s);
+      script.transfer(0, peer, 4000);
+      script.transfer(peer, 0, 4000);
+    }
+    script.run_for(25s);
+    EXPECT_THAT(script.losses(), IsEmpty());
+  });
 }
 
 /// Four ranks lose their links to four others, so 16 busy pairs share four relays.

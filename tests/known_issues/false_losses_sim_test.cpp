@@ -39,6 +39,33 @@ TEST(FalseLoss, NotBehindAQueueOfThreeSeconds) {
   script.network().machine(0).delay = {};
 }
 
+/// The first answer on a new connection comes four round trips after the cut has healed.
+TEST(FalseLoss, NotFromACutWithResetsOnARoundTripOfOverASecond) {
+  const KnownIssue issue(a_loss);
+  Script script({.physics = {.latency = 700ms}, .warm_up = 10s});
+  script.run_until_done(script.transfer(0, 1).send);
+  script.reject(0, 1, hiccup);
+  script.transfer(0, 1);
+  script.run_for(30s);
+  EXPECT_THAT(script.losses(), IsEmpty());
+}
+
+TEST(FalseLoss, NotFromACutWithResetsOfARankThatRunsInShortTurns) {
+  sweep(0ms, 800ms, 50ms, [](Duration offset) {
+    for (const Rank slow : {0, 1}) {
+      const KnownIssue issue(a_loss);
+      Script script({});
+      script.run_until_done(script.transfer(0, 1).send);
+      script.starve(slow, 800ms, 30s);
+      script.run_for(3s + offset);
+      script.reject(0, 1, hiccup);
+      script.transfer(0, 1, 4000);
+      script.run_for(20s);
+      EXPECT_THAT(script.losses(), IsEmpty());
+    }
+  });
+}
+
 /// A new connection takes longer than the time between two resets. About a third of the seeds fail.
 TEST(FalseLoss, NotFromResetsOfARankWithATurnEveryHalfSecond) {
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {

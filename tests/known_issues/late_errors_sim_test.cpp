@@ -1,7 +1,6 @@
 // Faults that the simulator shows to be reported after the promised 10 s.
 
 #include "tests/known_issues/known_issue.hpp"
-#include "tests/sim/run.hpp"
 #include "tests/sim/scripts/script.hpp"
 
 namespace landfall::sim {
@@ -87,41 +86,26 @@ TEST(LateError, NotInAnOldProcessThatNoRankCalls) {
   }
 }
 
-/// Each attempt takes 4 s, since a slow answer may be that of a busy peer.
-TEST(LateError, NotOnALongPathThatDropsLargePackets) {
+/// Two dials and their first answers take over 10 s.
+TEST(LateError, NotForATileOnARoundTripOfOverASecond) {
   const KnownIssue issue(late);
-  Script script({.physics = {.latency = 150ms}, .warm_up = 3s});
+  Script script({.physics = {.latency = 750ms}, .warm_up = 10s});
   script.swallow(0, 1, 40s, 1500);
-  const Transfer transfer = script.transfer(0, 1, 4000);
+  const Transfer transfer = script.transfer(0, 1, tile_bytes);
   script.run_for(10s);
   EXPECT_TRUE(transfer.send.done) << "it is pending after 10 s";
 }
 
-/// Until they stop too, handshakes prove that rank 1 runs. Nothing else from there gets through.
-TEST(LateError, NotWhenOnlyHandshakesPassAndThenStop) {
+/// Each attempt takes seconds, since a slow answer may be that of a busy peer.
+TEST(LateError, NotWhenLargePacketsToABusyHostAreDropped) {
   const KnownIssue issue(late);
-  Script script({});
-  const Record& send = script.send(0, 1);
-  script.run_for(1s);
-  script.add_noise(1, 0, 30s, handshake_bytes);
-  script.receive(1, 0);
-  script.run_for(6s);
-  script.harm_all_calls(0, 1, {.kind = Harm::Kind::drop_syn}, 20s);
-  script.run_for(4s);
-  EXPECT_TRUE(send.done) << "it is pending after 10 s";
-}
-
-/// Which seeds are late changes with the protocol. Under 1 in 1,000 is, and more is a new bug.
-TEST(LateError, NotInSchedulesOfFlows) {
-  int failing = 0;
-  for (std::uint64_t seed = 1; seed <= 500; ++seed) {
-    const KnownIssue issue("no_stall|error_deadline|settles", KnownIssue::Shows::rarely);
-    const Outcome outcome = run_schedule(seed, nullptr, Scale::flows);
-    for (const Violation& violation : outcome.violations)
-      ADD_FAILURE() << violation.rule << ": " << violation.text << ", in seed " << seed;
-    if (!outcome.violations.empty()) ++failing;
-  }
-  EXPECT_LE(failing, 3);
+  Script script({.config = {.eager_bytes = 1000}});
+  script.starve(1, 500ms, 40s);
+  script.run_for(5s);
+  script.swallow(0, 1, 40s, 1500);
+  const Transfer transfer = script.transfer(0, 1, 30'000);
+  script.run_for(10s);
+  EXPECT_TRUE(transfer.send.done) << "it is pending after 10 s";
 }
 
 }  // namespace

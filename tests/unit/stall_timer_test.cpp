@@ -78,6 +78,15 @@ TEST(StallTimer, FaultsFromBeforeALongWaitNoLongerCount) {
   EXPECT_FALSE(timer.outlasts_the_default(start + 15s, Config()));
 }
 
+/// Among busy hosts, proofs stop for seconds again and again while bytes wait for their turn.
+TEST(StallTimer, AShortSilenceLateInALongWaitIsNoVerdict) {
+  StallTimer timer;
+  timer.note_trouble(start);
+  const Time silent_since = start + 5s;
+  EXPECT_FALSE(timer.review(silent_since + 2500ms, silent_since, Config()));
+  EXPECT_FALSE(timer.review(silent_since + 5s, silent_since, Config()));
+}
+
 TEST(StallTimer, ProgressClearsIt) {
   StallTimer timer;
   for (const Duration time : {0s, 1s, 2s}) EXPECT_FALSE(fail(timer, time, time));

@@ -172,8 +172,15 @@ Clock::time_point Call::time_for_a_bypass() {
     return !is_bypass(connection) && connection.is_connected();
   });
   if (direct == connections_.end()) return {};
-  while (bypasses_.size() > 1 && bypasses_[0].relay && bypasses_[1].relay)
-    bypasses_.erase(bypasses_.begin());
+  // One on the host of either end would have to cross the same link.
+  const auto is_at_an_end = [&](const wire::Endpoint& card) {
+    return card.address == direct->remote().address || card.address == direct->local().address;
+  };
+  while (bypasses_.size() > 1 && bypasses_[0].relay && bypasses_[1].relay) {
+    const bool is_worse = std::ranges::any_of(bypasses_[1].endpoints, is_at_an_end) &&
+                          std::ranges::none_of(bypasses_[0].endpoints, is_at_an_end);
+    bypasses_.erase(bypasses_.begin() + (is_worse ? 1 : 0));
+  }
   return direct->advanced_at() + timeout_ / 2;
 }
 

@@ -59,6 +59,8 @@ bool Connection::transfer() {
   return false;
 }
 
+wire::Endpoint Connection::local() const { return local_endpoint(socket_); }
+
 bool Connection::is_connected() const { return os::is_connected(socket_); }
 
 pollfd Connection::interest() const {

@@ -69,6 +69,7 @@ class Connection {
 
   [[nodiscard]] pollfd interest() const;
   [[nodiscard]] bool is_connected() const;
+  [[nodiscard]] wire::Endpoint local() const;
   [[nodiscard]] const wire::Endpoint& remote() const { return remote_; }
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] Handshake::Stage stage() const { return handshake_.stage(); }

@@ -96,6 +96,8 @@ struct Config {
   // These never exceed their defaults, since a peer's timeout may be shorter.
   /// How often each loop looks at its timers.
   [[nodiscard]] Duration pace() const { return std::min<Duration>(tick(), 100ms); }
+  /// From this on, a path's length takes up much of the time that a repair has.
+  [[nodiscard]] Duration long_round_trip() const { return pace() / 2; }
   [[nodiscard]] Duration suspect_after() const { return 25 * pace(); }
   /// Bytes that have gone unanswered for so long are tried on a second connection.
   [[nodiscard]] Duration redial_after() const { return 12 * pace(); }

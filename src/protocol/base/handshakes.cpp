@@ -68,6 +68,13 @@ void Handshakes::supply(Rank peer, Token dial, std::unique_ptr<Socket> socket) {
   advance(*pending, false);
 }
 
+bool Handshakes::enclose(Token dial, std::string report) {
+  Pending* const pending = find(dial);
+  if (pending == nullptr || pending->handshake.stage() != Stage::challenge) return false;
+  pending->handshake.enclose(std::move(report));
+  return true;
+}
+
 void Handshakes::accept(std::unique_ptr<Socket> socket, bool has_knocked,
                         const wire::Nonce& nonce) {
   const auto answer = [this](const wire::Greeting& greeting) { return owner_.answer(greeting); };
@@ -125,7 +132,10 @@ void Handshakes::note_step(Pending& pending) {
         lost.handshake.sent().greeting,
         {Kind::overdue, "a call was not answered", {lost.began.awake, lost.began.awake, 0}});
   }
-  if (std::exchange(pending.is_connected, true)) note_delay(clock_.awake() - pending.began.awake);
+  // The path's length says nothing about how busy the hosts are.
+  if (std::exchange(pending.is_connected, true))
+    note_delay(clock_.awake() - pending.began.awake -
+               pending.connection.socket().whole_round_trip());
   // The challenge can come before the knock has gone, so both steps may show at once.
   if (pending.handshake.stage() != Stage::challenge)
     pending.is_waiting = pending.first != 0 || pending.may_overtake;
@@ -133,7 +143,8 @@ void Handshakes::note_step(Pending& pending) {
 }
 
 void Handshakes::restart_wait(Pending& pending) {
-  owner_.handle_dial_step(pending.handshake.sent().greeting, clock_.awake() - pending.began.awake);
+  owner_.handle_dial_step(pending.handshake.sent().greeting, attempt_of(pending),
+                          pending.connection.socket());
   pending.began = clock_.now();
 }
 
@@ -171,6 +182,7 @@ void Handshakes::advance_passage(Pending& pending, bool readable) {
                           {Kind::broken, std::move(why), {clock_.awake(), pending.began.awake}}));
   };
   const Stage stage = passage.stage();
+  const bool was_connecting = stage == Stage::challenge && connection.holds_output();
   int error = readable ? read(connection, passage) : 0;
   if (passage.stage() == Stage::failed) return give_up(passage.problem());
   // The time to connect is for one round trip, and the relay takes three.
@@ -184,6 +196,7 @@ void Handshakes::advance_passage(Pending& pending, bool readable) {
   passage.wrote(passage.output().size());
   if (error == 0) error = connection.write();
   if (error != 0) return give_up(std::generic_category().message(error));
+  if (was_connecting && !connection.holds_output()) restart_wait(pending);
   connection.await_writable(connection.holds_output());
 }
 

@@ -60,6 +60,8 @@ struct DialFailure {
 /// challenge, for a few times as long as turns have been taking. Only then has it overtaken.
 class Handshakes {
  public:
+  struct Attempt;
+
   class Owner {
    public:
     /// Sees only greetings that are correctly signed.
@@ -69,8 +71,9 @@ class Handshakes {
     virtual void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) = 0;
     /// A dial is slow. If it is worth a second socket, call `dial` again with `first`.
     virtual void dial_rival(const wire::Greeting& mine, Token first, bool is_connected) = 0;
-    /// A dial has connected or has its challenge, and that step `took` so long.
-    virtual void handle_dial_step(const wire::Greeting& /*mine*/, Duration /*took*/) {}
+    /// A dial has connected or has a challenge. That step took the attempt's `age`.
+    virtual void handle_dial_step(const wire::Greeting& /*mine*/, const Attempt& /*attempt*/,
+                                  const Socket& /*socket*/) {}
     /// A rival has had no challenge. If the peer has sent all, call `handle_challenge_lost`.
     virtual void ask_about_call(const wire::Greeting& /*mine*/, Token /*rival*/) {}
 
@@ -114,6 +117,8 @@ class Handshakes {
   Token dial(Way way, wire::Letter letter, const wire::Nonce& nonce, Token first = 0);
   /// The peer has called back, so that dial has its connection.
   void supply(Rank peer, Token dial, std::unique_ptr<Socket> socket);
+  /// Gives a dial its report. False if its greeting has gone.
+  bool enclose(Token dial, std::string report);
   void accept(std::unique_ptr<Socket> socket, bool has_knocked, const wire::Nonce& nonce);
   /// Tells a caller to try again later.
   static void turn_away(Socket& socket);

@@ -74,6 +74,10 @@ class Socket {
 
   /// The least that the transport has measured.
   [[nodiscard]] virtual Duration round_trip() const = 0;
+  /// To the far end. Only the first leg of a detour is measured.
+  [[nodiscard]] Duration whole_round_trip() const {
+    return (link.is_relayed ? 2 : 1) * round_trip();
+  }
   /// The most that one of its packets may hold.
   [[nodiscard]] virtual std::size_t segment_bytes() const { return 0; }
   /// How much longer than `round_trip` its packets have lately taken.

@@ -15,6 +15,7 @@ struct Fault {
   Time happened_at;
   Time attempt_began;
   unsigned attempts = 1;
+  Duration round_trip{};  ///< TCP's, if the attempt had got through its handshake.
 
   static Fault at(Time time) { return {time, time}; }
 };
@@ -42,54 +43,24 @@ class StallTimer {
     if (!is_running()) started_at_ = since;
   }
 
-  void note_fault(const Fault& fault, Time now) {
-    started_at_ = std::min(started_at_, fault.happened_at);
-    if (fault.attempts == 0) return;
-    last_attempt_ = fault.attempt_began;
-    last_fault_at_ = now;
-    faults_ += fault.attempts;
-    next_step_by_ = {};
-  }
-
+  void note_fault(const Fault& fault, Time now);
+  /// Any connection that is opened from then on is a replacement.
+  void note_lost_connection(Time at) { replaced_at_ = std::min(replaced_at_, at); }
+  /// A connection has left bytes unanswered for well over its round trip.
+  void note_unanswered(const Fault& overdue);
+  /// A trial of another route has got one step further, on a path with that round trip.
+  void note_trial(Time now, Duration round_trip, bool has_reached_peer, const Config& config);
   /// A new attempt has got one step further, and that step `took` so long. On a long path or a busy
   /// host the next will take about as long.
-  void note_step(Time now, Duration took, const Config& config) {
-    if (is_running() && last_attempt_ < started_at_ + config.longest_hiccup())
-      next_step_by_ = std::max(next_step_by_, now + 3 * std::min(took, config.longest_turn()));
-  }
+  void note_step(Time now, Duration took, const Config& config);
 
   /// For each tick. `silent_since` is `never` unless the peer is suspected, and the bytes may have
   /// been `owed_since` before the trouble showed. Returns whether the peer is to be given up.
   [[nodiscard]] bool review(Time now, Time silent_since, const Config& config,
-                            Time owed_since = never) {
-    if (!is_running()) return false;
-    if (keeps_failing() && last_attempt_ >= telling_from(config))
-      lasting_at_ = std::max(lasting_at_, last_fault_at_);
-    if (silent_since <= now - 66 * config.tick() && now >= telling_from(config)) lasting_at_ = now;
-
-    const Duration age = now - started_at_;
-    if (now < next_step_by_ && age < repair_ends * config.tick()) return false;
-    if (age < verdict_is_due * config.tick()) {
-      // The time that is left for bad luck after a hiccup has been spent on waiting before it.
-      return owed_since <= now - verdict_is_due * config.tick() && keeps_failing() &&
-             last_attempt_ >= started_at_ + config.longest_hiccup();
-    }
-    // Among busy hosts, silences come and go while a dial waits in line or slowly gets further.
-    if (faults_ == 0 && next_step_by_ != Time{}) return false;
-    // No attempt can decide while the peer is silent. Silence alone is for the failure detector.
-    if (silent_since <= now - 25 * config.tick()) {
-      if (faults_ == 0) return silent_since > started_at_ + config.redial_after();
-      if (is_recent(last_fault_at_, silent_since, config)) return true;
-    }
-    return is_recent(lasting_at_, now, config);
-  }
+                            Time owed_since = never);
 
   /// Whether a peer with the default timeout would have been given up, and so must be told.
-  [[nodiscard]] bool outlasts_the_default(Time now, const Config& config) const {
-    return keeps_failing() && last_attempt_ - started_at_ >= hiccup_ends * config.pace() &&
-           now - started_at_ >= verdict_is_due * config.pace() && now >= next_step_by_ &&
-           is_recent(last_fault_at_, now, config);
-  }
+  [[nodiscard]] bool outlasts_the_default(Time now, const Config& config) const;
   /// While it runs. If an attempt begins from then on and fails, the trouble is no hiccup.
   [[nodiscard]] Time telling_from(const Config& config) const {
     return started_at_ + hiccup_ends * config.tick();
@@ -98,6 +69,9 @@ class StallTimer {
   [[nodiscard]] Duration patience(const Config& config) const {
     return faults_ > 0 || is_lasting() ? config.retry_after() : config.redial_after();
   }
+  /// On a long path, two dials may have used up much of the time before this trouble showed.
+  [[nodiscard]] Duration time_spent(Time now, Time owed_since, const Config& config) const;
+  [[nodiscard]] bool awaits_a_trial(Time now) const { return now < next_trial_step_by_; }
   [[nodiscard]] bool is_running() const { return started_at_ != never; }
   [[nodiscard]] bool is_lasting() const { return lasting_at_ != Time::min(); }
   [[nodiscard]] bool keeps_failing() const { return faults_ >= fewest_faults; }
@@ -107,16 +81,18 @@ class StallTimer {
   [[nodiscard]] unsigned faults() const { return faults_; }
 
  private:
-  /// The path may have healed since an older sign, while the pair waited for a socket.
-  static bool is_recent(Time sign, Time now, const Config& config) {
-    return sign >= now - (repair_ends - hiccup_ends + 1) * config.tick();
-  }
+  [[nodiscard]] bool has_failed_twice(Time now, Duration spent, const Config& config) const;
 
   Time started_at_ = never;
   Time last_attempt_{};  ///< When the last one that failed began.
   Time last_fault_at_{};
   Time lasting_at_ = Time::min();  ///< The last sign that the trouble is no hiccup.
   Time next_step_by_{};
+  Time next_trial_step_by_{};
+  Time rerouted_at_ = Time::min();
+  Time replaced_at_ = never;            ///< When the first connection failed.
+  Time failed_again_at_ = Time::min();  ///< When the last one that did no better was opened.
+  Duration round_trip_{};
   unsigned faults_ = 0;
 };
 

@@ -41,6 +41,7 @@ class Puller {
   void handle_dial_fault(Rank peer, Fault fault, Time reported_at, const std::string& why,
                          bool has_ended = true);
   void handle_dial_step(Rank peer, Duration took);
+  void handle_trial_step(Rank peer, Duration round_trip, bool has_reached_peer);
   /// A dial ended through no fault of the path: the peer is busy, or this node lacks a socket.
   void handle_dial_deferred(Rank peer);
   /// False if the token is not one of its streams.
@@ -94,6 +95,7 @@ class Puller {
     std::vector<wire::Frame> grants;  ///< Until a flush, since its connection may be in use.
     Use lately{};                     ///< Since streams were last compared.
     Time opened_at{};                 ///< On the StallJudge's clock.
+    Duration round_trip{};            ///< As TCP had measured it by then.
     unsigned age_ticks = 0;
     unsigned awaited_ticks = 0;  ///< In a row, in which it had chunks under way.
     Time first_chunk_due_since{};

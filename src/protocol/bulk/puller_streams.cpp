@@ -146,11 +146,14 @@ Time Puller::next_attempt_at(const Source& source) const {
 void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   // The sender has answered this call, and has left grants unanswered for several times as
   // long. Once that has happened again and again, the sender is not merely slow. Both are counted
-  // in ticks, which are longer on a busy host.
+  // in ticks, which are longer on a busy host, and without the call's round trips.
+  const auto travel_ticks =
+      static_cast<unsigned>(3 * connection->socket().whole_round_trip() / config_.pace());
   const auto is_overtaken = [&](const PullStream* stream) {
     const Source& source = *stream->source;
     const unsigned times = source.stall.faults() < StallTimer::fewest_faults ? 3 : 0;
-    return stream->is_stalled && stream->quiet_ticks > times * source.dial_ticks;
+    return stream->is_stalled &&
+           stream->quiet_ticks > times * (std::max(source.dial_ticks, travel_ticks) - travel_ticks);
   };
   const auto& streams = source_of(peer).streams;
   const bool has_overtaken = std::ranges::any_of(streams, is_overtaken);
@@ -169,6 +172,7 @@ void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   stream.link = connection->socket().link.users.get();
   source.share.is_relayed = connection->socket().link.is_relayed;
   source.share.links = connection->socket().link.choices;
+  stream.round_trip = connection->socket().round_trip();
   stream.connection = std::move(connection);
   stream.peer = peer;
   stream.source = &source;
@@ -211,6 +215,11 @@ void Puller::handle_dial_fault(Rank peer, Fault fault, Time reported_at, const s
 
 void Puller::handle_dial_step(Rank peer, Duration took) {
   if (sources_.contains(peer)) source_of(peer).stall.note_step(judge_.now(), took, config_);
+}
+
+void Puller::handle_trial_step(Rank peer, Duration round_trip, bool has_reached_peer) {
+  if (sources_.contains(peer))
+    source_of(peer).stall.note_trial(judge_.now(), round_trip, has_reached_peer, config_);
 }
 
 void Puller::handle_dial_deferred(Rank peer) {
@@ -327,12 +336,14 @@ void Puller::note_fault(Source& source, const Fault& fault, std::string_view why
 
 void Puller::fail(PullStream& stream, std::string_view why) {
   Source& source = *stream.source;
+  const Duration round_trip = stream.round_trip;
   // Where nothing came at all, smaller chunks could only hide a path that drops large packets.
   if (const std::uint64_t moved_bytes = stream.chunks.front().moved_bytes; moved_bytes > 0) {
-    source.repair.note_loss(moved_bytes, host_.clock() - stream.first_chunk_due_since,
+    const Duration elapsed = host_.clock() - stream.first_chunk_due_since;
+    source.repair.note_loss(moved_bytes, elapsed - std::min(elapsed, round_trip),
                             2 * config_.pace());
   }
-  note_fault(source, {failed_at(stream), stream.opened_at}, why);
+  note_fault(source, {failed_at(stream), stream.opened_at, 1, round_trip}, why);
   discard(stream);
 }
 
@@ -434,6 +445,11 @@ void Puller::examine(PullStream& stream) {
   const Duration patience =
       are_streams_awaited() ? config_.retry_after() : source.stall.patience(config_);
   stream.is_stalled = stream.quiet_ticks * config_.pace() >= patience && !stream.is_busy();
+  if (stream.is_stalled && !judge_.is_suspected(source.rank) &&
+      stream.round_trip >= config_.long_round_trip() &&
+      stream.quiet_ticks * config_.pace() >=
+          config_.retry_after() + (source.share.is_relayed ? 2 : 1) * stream.round_trip)
+    source.stall.note_unanswered({failed_at(stream), stream.opened_at, 0, stream.round_trip});
   if (stream.is_stalled && !source.is_dialling() && !judge_.is_suspected(source.rank) &&
       judge_.now() >= source.rests_until) {
     dial(source, stream.quiet_ticks * config_.pace());

@@ -20,6 +20,9 @@ class HealthClient {
   virtual void handle_challenge_lost(Rank rank, Token call) = 0;
   /// Connections to `member` are to take this route from now on. It `is_news` if a link has died.
   virtual void handle_route(const wire::Member& member, const Route& route, bool is_news) = 0;
+  /// As for `StallTimer::note_trial`. Short paths need no such word.
+  virtual void handle_trial_step(const wire::Member& member, Duration round_trip,
+                                 bool has_reached_peer) = 0;
   /// Tiles from `member` may take this route too, until the next `Health::note_trouble`.
   virtual void handle_stripe(const wire::Member& member, const Route& route) = 0;
   virtual void report_stripe(Rank peer, const Route& route, bool works) = 0;

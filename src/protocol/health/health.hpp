@@ -63,6 +63,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   }
   /// A connection or a dial to the peer is not getting through, so it may need another route.
   void note_trouble(Rank peer) { router_.note_trouble(peer); }
+  void note_overtaking(Rank rank) { router_.pathfinder().note_overtaking(rank); }
   /// This rank pulls tiles from the peer, so its other addresses are worth a trial.
   void note_tiles(Rank peer) { router_.note_tiles(peer); }
   void note_keeper(const wire::Endpoint& endpoint) { router_.note_keeper(endpoint); }

@@ -8,6 +8,8 @@ namespace {
 
 constexpr int ticks_in_a_round = 2;
 constexpr int trials_in_a_round = 3;
+/// For its first two rounds, and for those of the peer's own search.
+constexpr std::size_t sockets_for_a_search = 2 * (1 + std::size_t{trials_in_a_round});
 /// About as many as there is time for before a session gives up.
 constexpr std::size_t most_relays = 64;
 /// Between two calls back, and between two chains.
@@ -18,6 +20,11 @@ constexpr int ticks_of_trouble = 25;
 constexpr int ticks_of_choosing = 8;
 /// A link that dies again within this time has not really healed.
 constexpr Duration probation = 1min;
+
+/// Padding would clog a slow link, and is of no use if every route must cross that link.
+bool has_other_links(const Roster& roster, Rank peer) {
+  return roster.size() > 2 || !routes_by_other_addresses(roster[peer], roster.self()).empty();
+}
 
 }  // namespace
 
@@ -37,6 +44,27 @@ void Pathfinder::note_trouble(Rank peer) {
   schedule(path, {});
 }
 
+/// The peer's slowness then no longer explains the trouble. A slow link shows in the trial's
+/// travel.
+void Pathfinder::note_overtaking(Rank peer) {
+  const auto found = paths_.find(peer);
+  if (found == paths_.end() || !has_other_links(roster_, peer) ||
+      roster_[peer].endpoint.address == roster_.self().endpoint.address)
+    return;
+  Path& path = found->second;
+  if (path.search && path.is_padded) return;
+  if (path.trial_delay >= config_.pace() && path.travel < config_.long_round_trip())
+    search_with_padding(peer, path);
+}
+
+void Pathfinder::search_with_padding(Rank peer, Path& path) {
+  const Time now = clock_.awake();
+  driver_.pad_trials(peer);
+  path.is_padded = true;
+  path.search = {.began = path.search ? path.search->began : now, .troubled_at = now};
+  schedule(path, {});
+}
+
 void Pathfinder::note_peers_search(Rank peer, std::optional<Rank> relay, bool is_padded) {
   Path& path = paths_[peer];
   if (path.route.is_direct()) note_trouble(peer);
@@ -53,18 +81,12 @@ void Pathfinder::note_passed(const Trial& trial, Duration travel, Duration delay
   Path& path = paths_[trial.peer];
   path.travel = travel;
   if (path.is_padded && !trial.is_padded) return;
-  // Padding would clog a slow link, and is of no use if every route must cross that link.
-  const bool has_other_links =
-      roster_.size() > 2 || !routes_by_other_addresses(roster_[trial.peer], roster_.self()).empty();
   // The trouble may be of large packets only. A slow answer explains it as well, and a slow peer
   // must not get further calls from the whole job.
   if (path.search && !path.is_padded && trial.route == path.route && delay < config_.pace() &&
-      has_other_links) {
-    driver_.end_trials(trial.peer, false);
-    path.is_padded = true;
+      has_other_links(roster_, trial.peer)) {
     path.trial_delay = delay;
-    path.search = {.began = path.search->began, .troubled_at = clock_.awake()};
-    return schedule(path, {});
+    return search_with_padding(trial.peer, path);
   }
   if (trial.route.is_direct() || !path.route.is_direct()) {
     path.trial_delay = delay;
@@ -94,7 +116,10 @@ void Pathfinder::note_passed(const Trial& trial, Duration travel, Duration delay
 
 void Pathfinder::note_declined(Rank peer) {
   Path& path = paths_[peer];
-  if (path.route.is_direct() && !path.is_padded) settle(peer, path, {});
+  // Any answer is better than a route that passes no trial at all.
+  const bool is_stranded =
+      path.search && clock_.awake() - path.search->began > config_.redial_after() + path.travel;
+  if (path.route.is_direct() ? !path.is_padded : is_stranded) settle(peer, path, {});
 }
 
 void Pathfinder::note_departure(Rank rank) {
@@ -138,8 +163,14 @@ void Pathfinder::take_step(Rank peer, Path& path) {
     return settle(peer, path, path.route);
   // The route in use needs the fewest round trips, so it wins without a head start for them. Behind
   // a deep queue, though, early trials would only take the sockets that callers need.
-  const bool hurries = search.rounds == 0 && detector_.round_trip() < 9 * config_.tick();
-  schedule(path, ticks_in_a_round * config_.pace() + (hurries ? 0 : 2) * detector_.round_trip());
+  const bool hurries =
+      search.rounds == 0 && (detector_.round_trip() < 9 * config_.tick() ||
+                             paths_.size() * sockets_for_a_search <= config_.sockets.routes);
+  // If the two ends kept in step, each one's trials could take the sockets for the other's.
+  const Duration drift =
+      config_.rank > peer && search.rounds > 0 ? config_.pace() / 8 : Duration::zero();
+  schedule(path,
+           ticks_in_a_round * config_.pace() + drift + (hurries ? 0 : 2) * detector_.round_trip());
   search.rounds == 0 ? try_current_routes(peer, path) : try_other_routes(peer, path);
 }
 
@@ -155,7 +186,10 @@ void Pathfinder::try_other_routes(Rank peer, Path& path) {
   Search& search = *path.search;
   // No route leads to a process that has stopped, and the whole job may be waiting for it.
   const bool has_run_since = detector_.silence_of(peer) < clock_.awake() - search.began;
-  if (detector_.is_suspected(peer) || (search.rounds > 1 && !has_run_since)) return;
+  // Round a dead link, its proofs take one hop more.
+  const bool is_suspected =
+      detector_.silence_of(peer) >= config_.suspect_after() + 2 * detector_.round_trip();
+  if (is_suspected || (search.rounds > 1 && !has_run_since)) return;
   // Among busy hosts every dial is slow, and each search would make that worse.
   if (driver_.may_be_busy(peer)) return;
   // Every route ends in the peer's queue of callers, and more trials would only lengthen that.

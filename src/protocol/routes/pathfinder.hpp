@@ -37,6 +37,8 @@ class Pathfinder {
     [[nodiscard]] virtual bool is_in_line_at(Rank peer) const = 0;
     /// Those that are not direct, or all. Those for stripes go on.
     virtual void end_trials(Rank peer, bool keeps_direct) = 0;
+    /// Pads those that have yet to greet the peer, and ends the others.
+    virtual void pad_trials(Rank peer) = 0;
     /// It `is_news` unless this link was reported as dead not long ago.
     virtual void change_route(Rank peer, const Route& route, bool is_news) = 0;
     /// Has the peer's pathfinder hear of it by `follow`.
@@ -57,6 +59,8 @@ class Pathfinder {
 
   /// A connection to the peer has stalled or broken, or a dial is slow or has failed.
   void note_trouble(Rank peer);
+  /// A second connection has got through its handshake, after the first one's bytes did not.
+  void note_overtaking(Rank peer);
   /// The peer's own trial has come through `relay` or to another address, so the link may be dead
   /// from here too.
   void note_peers_search(Rank peer, std::optional<Rank> relay, bool is_padded);
@@ -72,6 +76,10 @@ class Pathfinder {
   /// Moves the traffic that goes through the rank elsewhere.
   void note_departure(Rank rank);
   void note_replaced(Rank rank);
+
+  [[nodiscard]] Route route_to(Rank peer) const {
+    return paths_.contains(peer) ? paths_.at(peer).route : Route{};
+  }
 
   void handle_turn();
   /// On the awake clock.
@@ -111,6 +119,7 @@ class Pathfinder {
     bool has_traffic = false;  ///< Since the last direct trial.
   };
 
+  void search_with_padding(Rank peer, Path& path);
   void take_step(Rank peer, Path& path);
   void try_current_routes(Rank peer, Path& path);
   void try_other_routes(Rank peer, Path& path);

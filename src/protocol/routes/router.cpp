@@ -85,7 +85,7 @@ void Router::handle_tick() {
   const Duration patience = 44 * config_.pace();
   handshakes_.abandon([=](const Handshakes::Attempt& attempt) { return attempt.age > patience; });
   std::erase_if(trials_, [&](const auto& entry) {
-    return entry.second.connection ? clock_.awake() - entry.second.began > 2 * patience
+    return entry.second.connection ? clock_.awake() - entry.second.answered_at > 2 * patience
                                    : !handshakes_.contains(entry.first);
   });
   while (!borrowed_.empty() && sockets() < config_.sockets.routes + borrowed_.size())
@@ -121,9 +121,20 @@ bool Router::make_room(std::size_t sockets_to_spare) {
            (attempt.age > patience && !is_connected_direct_trial(attempt));
   };
   while (sockets() + sockets_to_spare >= config_.sockets.routes + borrowed_.size()) {
-    if (!handshakes_.evict(has_waited) && !borrow_a_socket()) return false;
+    if (!handshakes_.evict(has_waited) && !borrow_a_socket() && !end_unfinished_trials())
+      return false;
   }
   return true;
+}
+
+/// Those whose padding, or the peer's last word, has been lost. False if there is none.
+bool Router::end_unfinished_trials() {
+  return std::erase_if(trials_, [this](const auto& entry) {
+           const OwnTrial& own = entry.second;
+           return own.connection &&
+                  clock_.awake() - own.answered_at >
+                      config_.redial_after() + own.connection->socket().whole_round_trip();
+         }) > 0;
 }
 
 bool Router::borrow_a_socket() {
@@ -154,11 +165,11 @@ bool Router::start_trial(const Pathfinder::Trial& trial) {
   Handshakes::Way way = open(
       trial.route, roster_[trial.peer].endpoint, greeting,
       [this](const wire::Endpoint& at) { return host_.dial_for_data(at); }, trial.has_a_choice);
+  if (way.opened.socket)
+    way.opened.socket->link.is_relayed = trial.route.kind == Route::Kind::detour;
   Padding& padding = paddings_[trial.peer];
   if (!trial.is_padded && clock_.awake() - padding.raised_at > config_.peer_timeout) padding = {};
-  wire::Letter letter{
-      greeting,
-      std::string(trial.is_padded ? std::max(padding.bytes, least_padding_bytes) : 0, ' ')};
+  wire::Letter letter{greeting, trial.is_padded ? padding_for(trial.peer) : ""};
   const Token token = handshakes_.dial(std::move(way), std::move(letter), host_.random_nonce());
   if (!handshakes_.contains(token)) return true;
   trials_.emplace(token, OwnTrial{trial, clock_.awake()});
@@ -196,6 +207,23 @@ void Router::end_trials(Rank peer, bool keeps_direct) {
   });
 }
 
+std::string Router::padding_for(Rank peer) {
+  std::string padding(std::max(paddings_[peer].bytes, least_padding_bytes), ' ');
+  return padding;
+}
+
+/// On a long path there is no time to start them afresh.
+void Router::pad_trials(Rank peer) {
+  for (auto own = trials_.begin(); own != trials_.end();) {
+    Pathfinder::Trial& trial = own->second.trial;
+    const bool needs_it = trial.peer == peer && !trial.is_for_stripe;
+    if (needs_it) trial.is_padded = handshakes_.enclose(own->first, padding_for(peer));
+    const bool is_too_late = needs_it && !trial.is_padded;
+    if (is_too_late) handshakes_.cancel(own->first);
+    own = is_too_late ? trials_.erase(own) : std::next(own);
+  }
+}
+
 void Router::change_route(Rank peer, const Route& route, bool is_news) {
   host_.tell_engine([member = roster_[peer], route, is_news](HealthClient& engine) {
     engine.handle_route(member, route, is_news);
@@ -225,6 +253,25 @@ void Router::handle_dial_failed(const wire::Greeting& mine, const DialFailure& f
   const bool is_direct_trial = mine.purpose == Purpose::trial && mine.session == directly;
   if (is_direct_trial && failure.kind == DialFailure::Kind::busy)
     pathfinder_.note_declined(mine.target_rank);
+}
+
+void Router::handle_dial_step(const wire::Greeting& /*mine*/, const Handshakes::Attempt& attempt,
+                              const Socket& socket) {
+  const auto own = trials_.find(attempt.token);
+  if (own == trials_.end()) return;
+  // The peer's challenge shows a route, but not yet that large packets pass there.
+  const Pathfinder::Trial& trial = own->second.trial;
+  report_step(trial, socket, attempt.stage > wire::Handshake::Stage::challenge && !trial.is_padded);
+}
+
+void Router::report_step(const Pathfinder::Trial& trial, const Socket& socket,
+                         bool has_reached_peer) {
+  if (trial.is_for_stripe || trial.route == pathfinder_.route_to(trial.peer)) return;
+  const Duration round_trip = socket.round_trip();
+  if (round_trip < config_.long_round_trip()) return;
+  host_.tell_engine([=, member = roster_[trial.peer]](HealthClient& engine) {
+    engine.handle_trial_step(member, round_trip, has_reached_peer);
+  });
 }
 
 // Calls that it takes.
@@ -341,6 +388,7 @@ void Router::handle_trial(Greeted greeted) {
   if (greeted.was_dialled()) {
     OwnTrial& own = trials_.at(greeted.connection.token());
     own.connection = std::move(greeted.connection);
+    own.answered_at = clock_.awake();
     return;
   }
   greeted.connection.hang_up();
@@ -355,7 +403,7 @@ void Router::handle_trial(Greeted greeted) {
 }
 
 void Router::finish_trial(std::map<Token, OwnTrial>::iterator own) {
-  const auto& [trial, began, connection] = own->second;
+  const auto& [trial, began, connection, answered_at] = own->second;
   if (!connection) return;
   wire::Frame last;
   const iovec into = iovec_of(wire::writable_bytes_of(last));
@@ -371,6 +419,7 @@ void Router::finish_trial(std::map<Token, OwnTrial>::iterator own) {
     padding = {padding.bytes == 0 ? padding_bytes_for(connection->socket().segment_bytes()) : 0,
                clock_.awake()};
   }
+  if (moved.bytes > 0) report_step(trial, connection->socket(), true);
   trials_.erase(own);
   if (moved.bytes == 0) return;
   ended.is_for_stripe ? stripes_.note_passed(ended)

@@ -66,6 +66,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
     Time began;
     /// After the handshake. The peer hangs up on it once it has verified what this rank sent.
     std::optional<Connection> connection{};
+    Time answered_at = never;
   };
 
   struct Padding {
@@ -82,6 +83,8 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   wire::Letter answer(const wire::Greeting& greeting) override;
   void handle_greeted(Greeted greeted) override;
   void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) override;
+  void handle_dial_step(const wire::Greeting& mine, const Handshakes::Attempt& attempt,
+                        const Socket& socket) override;
   void dial_rival(const wire::Greeting& /*mine*/, Token /*first*/, bool /*is_connected*/) override {
   }
 
@@ -90,6 +93,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   [[nodiscard]] bool may_be_busy(Rank peer) const override;
   [[nodiscard]] bool is_in_line_at(Rank peer) const override;
   void end_trials(Rank peer, bool keeps_direct) override;
+  void pad_trials(Rank peer) override;
   void tell_of_detour(Rank peer, Rank relay, bool is_padded) override {
     listener_.tell_of_detour(peer, relay, is_padded);
   }
@@ -100,6 +104,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   void report_stripe(Rank peer, const Route& route, bool works) override;
 
   [[nodiscard]] wire::Greeting greeting_to(Rank peer, wire::Purpose purpose) const;
+  std::string padding_for(Rank peer);
   [[nodiscard]] wire::Verdict judge(const wire::Greeting& greeting) const;
   [[nodiscard]] wire::Verdict judge_request_to_relay(const wire::Greeting& greeting) const;
   /// What a request to relay names. The number after the last rank stands for the keeper.
@@ -109,6 +114,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   void join_chain(Greeted greeted);
   void drop_stranded_callers();
   void handle_trial(Greeted greeted);
+  void report_step(const Pathfinder::Trial& trial, const Socket& socket, bool has_reached_peer);
   void handle_call_back(Greeted greeted);
   void finish_trial(std::map<Token, OwnTrial>::iterator own);
   [[nodiscard]] bool is_connected_direct_trial(const Handshakes::Attempt& attempt) const;
@@ -118,6 +124,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   }
   bool make_room(std::size_t sockets_to_spare);
   bool borrow_a_socket();
+  bool end_unfinished_trials();
 
   const Config& config_;
   const AwakeClock& clock_;

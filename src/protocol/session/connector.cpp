@@ -306,6 +306,9 @@ void Connector::handle_greeted(Greeted greeted) {
   }
   if (greeted.was_dialled() && greeted.mine.purpose == Purpose::bulk)
     contacts_[greeted.mine.target_rank].bulk_dial_failed = false;
+  if (greeted.was_dialled() && greeted.mine.is_retry != 0)
+    host_.tell_health(
+        [rank = greeted.mine.target_rank](Health& health) { health.note_overtaking(rank); }, true);
   client_.handle_greeted(std::move(greeted));
 }
 

@@ -113,8 +113,9 @@ class Connector final : Handshakes::Owner {
   wire::Letter answer(const wire::Greeting& greeting) override { return client_.answer(greeting); }
   void handle_greeted(Greeted greeted) override;
   void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) override;
-  void handle_dial_step(const wire::Greeting& mine, Duration took) override {
-    client_.handle_dial_step(mine, took);
+  void handle_dial_step(const wire::Greeting& mine, const Handshakes::Attempt& attempt,
+                        const Socket& /*socket*/) override {
+    client_.handle_dial_step(mine, attempt.age);
   }
   void dial_rival(const wire::Greeting& mine, Token first, bool is_connected) override;
   void ask_about_call(const wire::Greeting& mine, Token rival) override;

@@ -61,8 +61,8 @@ void Links::attach(Peer& peer, Connection connection, bool was_dialled) {
   peer.link = std::make_unique<Link>(peer, std::move(connection));
   peer.link->last_used = peer.link->attached_at = context_.now();
   peer.link->was_dialled = was_dialled;
-  peer.link->is_short =
-      peer.link->socket().round_trip() <= context_.config.bundles.longest_round_trip;
+  peer.link->path_round_trip = peer.link->socket().round_trip();
+  peer.link->is_short = peer.link->path_round_trip <= context_.config.bundles.longest_round_trip;
   by_token_[peer.link->token()] = &peer;
   linked_.push_back(*peer.link);
   ++peer.counters().connections;

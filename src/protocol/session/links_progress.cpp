@@ -27,6 +27,7 @@ void Links::break_link(Peer& peer, const std::string& why) {
   const Time attached_at = peer.link->attached_at;
   // A posting thread in the lane may hold the socket's lock.
   const bool was_unprovoked = !peer.lane.was_used() && peer.link->socket().was_break_unprovoked();
+  const Duration round_trip = peer.link->path_round_trip;
   drop(peer);
   if (was_ending) return;
   if (was_synced) {
@@ -37,7 +38,7 @@ void Links::break_link(Peer& peer, const std::string& why) {
   // The peer would take the refusals that follow for a crash, so it is owed a farewell.
   if (sessions_.is_closing()) peer.awaits_farewell = true;
   connector_.back_off(peer.rank(), context_.config.pace());
-  note_fault(peer, {context_.now(), attached_at}, why);
+  note_fault(peer, {context_.now(), attached_at, 1, round_trip}, why);
 }
 
 void Links::note_fault(Peer& peer, const Fault& fault, std::string_view why) {
@@ -128,6 +129,8 @@ void Links::check_progress(Peer& peer) {
     connector_.withdraw_redial(peer.rank());
   if (!is_stalled || peer.is_suspected()) return;
   link.arriving_since = never;
+  if (unanswered >= link.first_round_trip + config.retry_after() + 4 * connector_.slowness())
+    peer.stall.note_unanswered({link.waiting_since, link.attached_at, 0, link.path_round_trip});
   if (is_wanted(peer)) return connector_.redial_control(peer.rank());
   if (waited > config.retire_after()) hang_up(peer);
 }
@@ -178,11 +181,11 @@ void Links::report_hold_up(Peer& peer, Time since, bool was_trouble) {
 
 void Links::take_hold_up(const Peer& peer, std::int32_t held_up_ms) {
   // Between slow hosts, a tile needs the whole of a hiccup's time to get going.
-  const bool was_trouble =
-      held_up_ms > 0 && peer.link->first_round_trip <= 2 * context_.config.pace();
-  context_.host.tell_bulk([=, rank = peer.rank()](Bulk& bulk) {
-    bulk.note_held_up(rank, std::chrono::abs(1ms * held_up_ms), was_trouble);
-  });
+  const HoldUp hold_up{.age = std::chrono::abs(1ms * held_up_ms),
+                       .was_trouble = held_up_ms > 0,
+                       .is_quick = peer.link->first_round_trip <= 2 * context_.config.pace()};
+  context_.host.tell_bulk(
+      [=, rank = peer.rank()](Bulk& bulk) { bulk.note_held_up(rank, hold_up); });
 }
 
 void Links::ask_for_arrivals(Peer& peer) {

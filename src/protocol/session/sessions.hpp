@@ -5,6 +5,7 @@
 
 #include "protocol/node_context.hpp"
 #include "protocol/session/connector.hpp"
+#include "protocol/session/peer_repairs.hpp"
 #include "protocol/session/tile_troubles.hpp"
 
 namespace landfall::protocol {
@@ -44,6 +45,7 @@ class Sessions final : public Connector::Client {
 
   /// Replaces the peer's connections by ones on that route. Any trouble keeps its deadline.
   void reroute(Peer& peer, const Route& route, bool is_news);
+  void handle_trial_step(Peer& peer, Duration round_trip, bool has_reached_peer);
   /// Spreads the connections for the peer's tiles over that route too.
   void add_stripe(const Peer& peer, const Route& route);
   void report_stripe(const Peer& peer, const Route& route, bool works);
@@ -133,6 +135,7 @@ class Sessions final : public Connector::Client {
   Views& views_;
   Signs& signs_;
   TileTroubles tile_troubles_;
+  PeerRepairs peer_repairs_{context_.config};
   std::shared_ptr<const PeerEventHandler> handler_;
   std::array<Rank, 4> counts_{};  ///< Of each state but `live`.
   Handovers handovers_;

@@ -185,6 +185,7 @@ Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
       tile_troubles_.note_retry(peer.rank(), greeting.is_retry * wire::retry_unit, context_.now());
     return peer.is_live() ? Verdict::accepted : Verdict::busy;
   }
+  if (greeting.is_retry != 0) peer_repairs_.note_call(peer, context_.now());
   // Of two crossing dials, the lower rank's is kept.
   if ((greeting.is_retry == 0 && links_.insist_on_own_link(peer)) ||
       (context_.self().rank() < peer.rank() && connector_.insist_on_own_dial(peer.rank()))) {
@@ -241,7 +242,8 @@ void Sessions::handle_greeted(Greeted greeted) {
     return handle_dial_step(mine, took);
   }
   if (is_usable) {
-    peer.stall.note_new_connection(greeted.began.awake, context_.now(), context_.config);
+    peer.stall.note_new_connection(greeted.began.awake, greeted.connection.socket().round_trip(),
+                                   context_.now(), context_.config);
     links_.attach(peer, std::move(greeted.connection), greeted.was_dialled());
     peer.link->first_round_trip = took;
     handle_dial_step(mine, took);

@@ -65,13 +65,16 @@ bool Sessions::has_business_with(const Peer& peer) const {
 bool Sessions::needs_attention(const Peer& peer) const {
   return peer.link || !peer.stall.is_idle() ||
          (peer.is_suspected() && peer.state != PeerState::left) ||
-         tile_troubles_.contains(peer.rank());
+         tile_troubles_.contains(peer.rank()) || peer_repairs_.contains(peer.rank());
 }
 
 bool Sessions::review(Peer& peer) {
   const Config& config = context_.config;
   const bool is_awaited = this->is_awaited(peer);
   if (tile_troubles_.contains(peer.rank())) review_supply(peer);
+  if (peer_repairs_.contains(peer.rank()) &&
+      peer_repairs_.review(peer, is_awaited && peer.is_live(), context_.now()))
+    give_up(peer, "only handshakes got through from there, and now nothing does");
   // Nearly all peers, at nearly all ticks.
   if (peer.stall.is_idle() && !is_closing() && context_.self().member.generation == 0)
     return is_awaited;

@@ -32,6 +32,13 @@ void Sessions::reroute(Peer& peer, const Route& route, bool is_news) {
   connector_.set_route(peer.member, route);
 }
 
+void Sessions::handle_trial_step(Peer& peer, Duration round_trip, bool has_reached_peer) {
+  peer.stall.note_trial(context_.now(), round_trip, has_reached_peer, context_.config);
+  context_.host.tell_bulk([=, rank = peer.rank()](Bulk& bulk) {
+    bulk.puller().handle_trial_step(rank, round_trip, has_reached_peer);
+  });
+}
+
 void Sessions::add_stripe(const Peer& peer, const Route& route) {
   connector_.routes().add_stripe(peer.member, route);
   context_.host.tell_bulk([rank = peer.rank()](Bulk& bulk) { bulk.puller().renew_streams(rank); });

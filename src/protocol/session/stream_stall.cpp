@@ -22,7 +22,7 @@ void StreamStall::note_progress(Time now) {
 void StreamStall::note_flow(Time heard_at, const Config& config) {
   if (has_faults()) return;
   // The last of the wait counts, since it takes that long to learn that nothing has arrived.
-  owed_since_ = std::max(owed_since_, heard_at - 15 * config.pace());
+  if (!awaits_arrival()) owed_since_ = std::max(owed_since_, heard_at - 15 * config.pace());
   if (!trouble_) return;
   trouble_->timer = {};
   trouble_->was_lasting = false;
@@ -39,7 +39,7 @@ void StreamStall::note_fault(const Fault& fault, std::string_view why, Time now,
     timer.note_trouble(fault.happened_at - 5 * config.pace());
   const bool decides = trouble_->was_lasting && fault.attempts > 0;
   timer.note_fault({fault.happened_at, fault.attempt_began,
-                    decides ? StallTimer::fewest_faults : fault.attempts},
+                    decides ? StallTimer::fewest_faults : fault.attempts, fault.round_trip},
                    now);
   trouble_->overdue.reset();
   trouble_->has_rested = false;
@@ -51,11 +51,13 @@ void StreamStall::set_overdue(std::optional<Fault> fault) {
   if (trouble_) trouble_->overdue = fault;
 }
 
-void StreamStall::note_new_connection(Time asked_at, Time now, const Config& config) {
+void StreamStall::note_new_connection(Time asked_at, Duration round_trip, Time now,
+                                      const Config& config) {
   if (!trouble_) return;
   const std::optional<Fault> overdue = std::exchange(trouble_->overdue, std::nullopt);
   if (overdue && overdue->happened_at < asked_at - (now - asked_at))
-    note_fault(*overdue, overtaken, now, config);
+    note_fault({overdue->happened_at, overdue->attempt_began, 1, round_trip}, overtaken, now,
+               config);
 }
 
 bool StreamStall::review(Time now, Time silent_since, const Config& config) {

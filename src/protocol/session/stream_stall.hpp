@@ -43,11 +43,17 @@ class StreamStall {
   void note_step(Time now, Duration took, const Config& config) {
     if (trouble_) trouble_->timer.note_step(now, took, config);
   }
+  void note_trial(Time now, Duration round_trip, bool has_reached_peer, const Config& config) {
+    if (trouble_) trouble_->timer.note_trial(now, round_trip, has_reached_peer, config);
+  }
+  void note_unanswered(const Fault& overdue) {
+    if (trouble_) trouble_->timer.note_unanswered(overdue);
+  }
   /// The connection leaves bytes unanswered. That becomes a fault if another takes its place.
   void set_overdue(std::optional<Fault> fault);
   /// Its last round trip began at `asked_at`. It has overtaken only what was waiting before its
   /// first.
-  void note_new_connection(Time asked_at, Time now, const Config& config);
+  void note_new_connection(Time asked_at, Duration round_trip, Time now, const Config& config);
   /// For each tick with something owed. Returns whether the peer is to be given up.
   bool review(Time now, Time silent_since, const Config& config);
   [[nodiscard]] bool outlasts_the_default(Time now, const Config& config) const {

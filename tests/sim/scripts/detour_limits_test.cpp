@@ -60,6 +60,19 @@ TEST(DetourLimits, AreFoundOnLongPaths) {
   }
 }
 
+TEST(DetourLimits, AreFoundForLargePacketsToAPeerThatAnswersSlowly) {
+  sweep(100ms, 140ms, 20ms, [](Duration gap) {
+    for (const std::uint64_t bytes : {4000, 100'000}) {
+      SCOPED_TRACE(bytes);
+      Script script({.size = 3, .config = {.eager_bytes = bytes == 4000 ? 64'000U : 1000U}});
+      script.starve(1, gap, outage);
+      script.network().path(0, 1).spares_small_writes = true;
+      script.swallow(0, 1, outage, 1500);
+      expect_arrival(script, {script.transfer(0, 1, bytes)});
+    }
+  });
+}
+
 /// The two trade no heartbeats, so nothing has shown the peer which card works.
 TEST(DetourLimits, AStrangerCallsBackOnTheSecondCard) {
   Script script({.size = 24, .config = no_relays, .physics = {.has_two_networks = true}});

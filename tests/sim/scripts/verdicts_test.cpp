@@ -126,6 +126,19 @@ TEST(LateError, NotWhenAShortPauseHoldsUpTheAnnouncementOfATileThatCannotCross) 
   });
 }
 
+/// Until they stop too, handshakes prove that rank 1 runs. Nothing else from there gets through.
+TEST(LateError, NotWhenOnlyHandshakesPassAndThenStop) {
+  Script script({});
+  const Record& send = script.send(0, 1);
+  script.run_for(1s);
+  script.add_noise(1, 0, 30s, handshake_bytes);
+  script.receive(1, 0);
+  script.run_for(6s);
+  script.harm_all_calls(0, 1, {.kind = Harm::Kind::drop_syn}, 20s);
+  script.run_for(4s);
+  EXPECT_TRUE(send.done) << "it is pending after 10 s";
+}
+
 TEST(LateClose, NotWithStoppedPeers) {
   Script script({.size = 5});
   script.run_until_done(script.transfer(0, 1).send);

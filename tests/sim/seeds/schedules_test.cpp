@@ -11,6 +11,7 @@ void expect_sound(std::uint64_t seed, Scale scale = Scale::ordinary) {
   ADD_FAILURE() << outcome.violations[0].rule << ": " << outcome.violations[0].text
                 << "\nFor the whole story, run: simulate --trace --seed " << seed
                 << (scale == Scale::large ? " --large" : "")
+                << (scale == Scale::flows ? " --flows" : "")
                 << (scale == Scale::bundles ? " --bundles" : "")
                 << (scale == Scale::views ? " --views" : "");
 }
@@ -45,6 +46,10 @@ INSTANTIATE_TEST_SUITE_P(Heavy, LargeSchedules,
 
 TEST(SchedulesOfViews, KeepEveryPromise) {
   for (int seed = 1; seed <= 200; ++seed) expect_sound(seed, Scale::views);
+}
+
+TEST(SchedulesOfFlows, KeepEveryPromise) {
+  for (int seed = 1; seed <= seeds_in_a_test; ++seed) expect_sound(seed, Scale::flows);
 }
 
 TEST(SchedulesOfBundles, KeepEveryPromise) {

@@ -23,7 +23,8 @@ struct Path {
   /// A relay acknowledges all that follows a connection's first `relayed_bytes`, and drops it.
   int swallows = 0;
   std::size_t relayed_bytes = 0;
-  Harm calls;  ///< What is done to each connection that is dialled this way.
+  bool spares_small_writes = false;  ///< Those two limits are for each write, as an MTU would be.
+  Harm calls;                        ///< What is done to each connection that is dialled this way.
   /// A relay forwards the write that brings this to 0 `copies` times, and all others once.
   int writes_to_mishap = 0;
   unsigned copies = 1;

@@ -138,7 +138,8 @@ Moved Tcp::write(std::span<const iovec> from) {
   if (world_.is_traced()) trace_write(start);
   damage(start);
   if (path().writes_to_mishap > 0 && --path().writes_to_mishap == 0) mishandle(start);
-  if (path().swallows > 0 && end > path().relayed_bytes) swallow();
+  const std::size_t counted_bytes = path().spares_small_writes ? end - start : end;
+  if (path().swallows > 0 && counted_bytes > path().relayed_bytes) swallow();
   if (harm_.kind != Harm::Kind::none && !is_harmed_ && end > harm_.spared_bytes) begin_harm();
   if (error_ != 0) return {.bytes = end - start};
   // A slow link shows its progress, in packets of at most 50 ms.
@@ -164,7 +165,8 @@ void Tcp::damage(std::size_t first_new_byte) {
   Path& faults = path();
   std::size_t place = written_.size();
   if (faults.noises > 0) {
-    place = std::max(first_new_byte, faults.clean_bytes);
+    place = faults.spares_small_writes ? first_new_byte + faults.clean_bytes
+                                       : std::max(first_new_byte, faults.clean_bytes);
   } else if (faults.flips > 0 && world_.random.one_in(3)) {
     --faults.flips;
     place = world_.random.between(first_new_byte, written_.size() - 1);

@@ -1,0 +1,100 @@
+#include "protocol/base/stall_timer.hpp"
+
+namespace landfall::protocol {
+namespace {
+
+/// The path may have healed since an older sign, while the pair waited for a socket.
+bool is_recent(Time sign, Time now, const Config& config) {
+  return sign >= now - (StallTimer::repair_ends - StallTimer::hiccup_ends + 1) * config.tick();
+}
+
+}  // namespace
+
+void StallTimer::note_fault(const Fault& fault, Time now) {
+  started_at_ = std::min(started_at_, std::max(fault.happened_at, rerouted_at_));
+  if (fault.attempts == 0) return;
+  if (fault.round_trip > Duration::zero()) {
+    note_unanswered(fault);
+    note_lost_connection(now);
+  }
+  last_attempt_ = fault.attempt_began;
+  last_fault_at_ = now;
+  faults_ += fault.attempts;
+  next_step_by_ = {};
+}
+
+void StallTimer::note_unanswered(const Fault& overdue) {
+  if (overdue.attempt_began < replaced_at_) return;
+  note_trouble(overdue.happened_at);
+  failed_again_at_ = std::max(failed_again_at_, overdue.attempt_began);
+  round_trip_ = std::max(round_trip_, overdue.round_trip);
+}
+
+void StallTimer::note_trial(Time now, Duration round_trip, bool has_reached_peer,
+                            const Config& config) {
+  if (!is_running() || rerouted_at_ != Time::min()) return;
+  // If it fails after all, the peer must still hear of the verdict in time.
+  const Time last_moment = started_at_ + 96 * config.tick() - round_trip;
+  next_trial_step_by_ = std::max(next_trial_step_by_, std::min(now + 5 * round_trip, last_moment));
+  if (!has_reached_peer || round_trip < 5 * config.long_round_trip()) return;
+  // The peer is not cut off, but the move takes more time than the clock has left.
+  *this = {};
+  started_at_ = rerouted_at_ = now;
+}
+
+void StallTimer::note_step(Time now, Duration took, const Config& config) {
+  if (is_running() && last_attempt_ < started_at_ + config.longest_hiccup())
+    next_step_by_ = std::max(next_step_by_, now + 3 * std::min(took, config.longest_turn()));
+}
+
+bool StallTimer::review(Time now, Time silent_since, const Config& config, Time owed_since) {
+  if (!is_running()) return false;
+  if (keeps_failing() && last_attempt_ >= telling_from(config))
+    lasting_at_ = std::max(lasting_at_, last_fault_at_);
+  if (silent_since <= now - 66 * config.tick() && now >= telling_from(config)) lasting_at_ = now;
+
+  const Duration spent = time_spent(now, owed_since, config);
+  if (awaits_a_trial(now) && spent + round_trip_ < 96 * config.tick() &&
+      spent < repair_ends * config.tick())
+    return false;
+  if (has_failed_twice(now, spent, config)) return true;
+  const Duration age = now - started_at_;
+  if (now < next_step_by_ && age < repair_ends * config.tick()) return false;
+  if (age < verdict_is_due * config.tick()) {
+    // The time that is left for bad luck after a hiccup has been spent on waiting before it.
+    return owed_since <= now - verdict_is_due * config.tick() && keeps_failing() &&
+           last_attempt_ >= started_at_ + config.longest_hiccup();
+  }
+  const bool is_silent = silent_since <= now - 25 * config.tick();
+  // Among busy hosts, short silences come and go. So with no fault, one must follow a long one.
+  if (faults_ == 0)
+    return is_silent && next_step_by_ == Time{} && silent_since >= telling_from(config) &&
+           is_recent(lasting_at_, now, config);
+  // No attempt can decide while the peer is silent.
+  return (is_silent && is_recent(last_fault_at_, silent_since, config)) ||
+         is_recent(lasting_at_, now, config);
+}
+
+/// A long path leaves no time for three attempts, so a replacement that fails too must do.
+bool StallTimer::has_failed_twice(Time now, Duration spent, const Config& config) const {
+  if (round_trip_ < config.long_round_trip() ||
+      !is_recent(failed_again_at_, now - 4 * round_trip_, config))
+    return false;
+  if (keeps_failing() && failed_again_at_ >= telling_from(config))
+    return spent >= verdict_is_due * config.tick();
+  return spent + round_trip_ / 2 >= repair_ends * config.tick();
+}
+
+Duration StallTimer::time_spent(Time now, Time owed_since, const Config& config) const {
+  if (round_trip_ < config.long_round_trip()) return now - started_at_;
+  const Time earliest = started_at_ - 20 * config.pace() - 8 * round_trip_;
+  return now - std::clamp(owed_since, earliest, started_at_);
+}
+
+bool StallTimer::outlasts_the_default(Time now, const Config& config) const {
+  return keeps_failing() && last_attempt_ - started_at_ >= hiccup_ends * config.pace() &&
+         now - started_at_ >= verdict_is_due * config.pace() && now >= next_step_by_ &&
+         !awaits_a_trial(now) && is_recent(last_fault_at_, now, config);
+}
+
+}  // namespace landfall::protocol
