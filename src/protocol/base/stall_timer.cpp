@@ -80,9 +80,11 @@ bool StallTimer::has_failed_twice(Time now, Duration spent, const Config& config
   if (round_trip_ < config.long_round_trip() ||
       !is_recent(failed_again_at_, now - 4 * round_trip_, config))
     return false;
-  if (keeps_failing() && failed_again_at_ >= telling_from(config))
-    return spent >= verdict_is_due * config.tick();
-  return spent + round_trip_ / 2 >= repair_ends * config.tick();
+  if (spent < verdict_is_due * config.tick()) return false;
+  // A tile's sender has waited for half a round trip longer, and hears of the verdict as much
+  // later.
+  return spent + round_trip_ >= repair_ends * config.tick() ||
+         (keeps_failing() && failed_again_at_ >= telling_from(config));
 }
 
 Duration StallTimer::time_spent(Time now, Time owed_since, const Config& config) const {

@@ -5,5 +5,5 @@
 # Heavy: it judges a round trip of a few milliseconds, which needs a quiet machine
 source "$(dirname "$0")/lib.sh"
 build_test stores
-run -n 3 -- ./test deep_line 50000 1000
+run -n 3 -- ./test deep_line 50000 1000 5
 SHOW=0 verdict

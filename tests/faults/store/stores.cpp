@@ -231,7 +231,7 @@ void cache_size(Node& node) {
   meet(node);
 }
 
-// COUNT TILES: rank 1 has COUNT tasks of 1 ms. Each needs three of the tiles, and the cache has
+// COUNT TILES MS: rank 1 has COUNT tasks of 1 ms. Each needs three of the tiles, and the cache has
 // room for 16 tiles. Meanwhile rank 2 times records to rank 1 and back, on another channel. The
 // control posts a get only when there is room for it.
 void deep_line(Node& node) {
@@ -280,7 +280,7 @@ void deep_line(Node& node) {
   long tasks;
   memcpy(&tasks, answer.data(), 8);
   const double median = trips[trips.size() / 2];
-  judge(median < 5 && tasks > 0,
+  judge(median < argument(3) && tasks > 0,
         "a record's round trip takes %.1f ms (median; the longest %.0f ms), and %ld tasks of 1 ms "
         "ran in 8 s",
         median, trips.back(), tasks);
