@@ -1,6 +1,7 @@
 // Faults that the simulator shows to be reported after the promised 10 s.
 
 #include "tests/known_issues/known_issue.hpp"
+#include "tests/sim/run.hpp"
 #include "tests/sim/scripts/script.hpp"
 
 namespace landfall::sim {
@@ -49,6 +50,13 @@ TEST(LateError, NotForAReadmitWhoseReplacementJoinsLateBehindABadLink) {
   script.swallow(1, 0, outage, handshake_bytes / 2);
   script.run_for(10s);
   EXPECT_TRUE(readmit.done) << "it is pending after 10 s";
+}
+
+/// The same, in the only one of the fixed schedules of flows that breaks a rule.
+TEST(LateError, NotForAReadmitInAScheduleOfFlows) {
+  const KnownIssue issue("error_deadline: .*readmit");
+  for (const Violation& violation : run_schedule(239, nullptr, Scale::flows).violations)
+    ADD_FAILURE() << violation.rule << ": " << violation.text;
 }
 
 /// No dial fails. Rank 2 is heard for a moment when the cut heals, but can answer no question.
