@@ -17,5 +17,10 @@ That covered every container, but `./solver 2>&1 | tee` got it too. A mark on th
 would not help, since the daemon copies the output from a pipe of its own.
 
 **Cost.** A program that is meant to run alone as a container's first process prints that line, unless
-`LANDFALL_SIZE=1` is set. Without `--stage`, two forms are still not noticed: the child of a script
-inside the container, and a wrapper that drops standard error.
+`LANDFALL_SIZE=1` is set. Without `--stage`, a wrapper that drops standard error is still not noticed
+(sites/mute_containers_run_alone.sh). Such a process has no tie to the launcher but its standard output and status, which
+are the program's own, so nothing tells the job from `landfall run -- hostname`.
+
+**A second form.** The child of a script inside the container printed no line, since its shell had set `PWD` and was its
+parent. The same signs are now read from each ancestor that shares its standard error. A script on a terminal is left out,
+or every program in `docker run -it` would print the line. Test: sites/scripts_in_containers_run_alone.sh.

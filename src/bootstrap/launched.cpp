@@ -90,6 +90,24 @@ bool is_child_of_a_rank() {
          names_another_process("SLURM_TASK_PID");
 }
 
+/// A daemon starts a container's first process from outside. Or it starts a process with no shell's
+/// variables, and returns its output by a named pipe or a socket. A shell's own pipes have no name.
+bool may_be_a_daemons() {
+  namespace fs = std::filesystem;
+  if (::getppid() == 0) return true;
+  const fs::path own = "/proc/self/fd/2";
+  std::error_code ignored;
+  const fs::path errors = fs::read_symlink(own, ignored);
+  if (!fs::is_socket(own, ignored) && !fs::is_fifo(own, ignored)) return false;
+  const bool is_a_shells = fs::is_fifo(own, ignored) && !errors.is_absolute();
+  for (Process process("self");
+       fs::read_symlink("/proc/" + process.id + "/fd/2", ignored) == errors;
+       process = Process(process.parent)) {
+    if (process.parent == "0" || (!is_a_shells && !process.variables.contains("PWD"))) return true;
+  }
+  return false;
+}
+
 void refuse_cleared_environment() {
   for (Process process("self"); process.parent != "0";) {
     process = Process(process.parent);

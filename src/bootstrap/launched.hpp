@@ -19,4 +19,7 @@ inline constexpr const char* rank_mark = "landfall-rank";
 /// wrapper has then cleared the environment, and each rank would run as a job of its own.
 void refuse_cleared_environment();
 
+/// Whether a daemon may have started this process, or a script whose standard error it shares.
+bool may_be_a_daemons();
+
 }  // namespace landfall::bootstrap

@@ -9,9 +9,9 @@
 #include <charconv>
 #include <cstdio>
 #include <cstdlib>
-#include <filesystem>
 #include <tuple>
 
+#include "bootstrap/launched.hpp"
 #include "os/descriptor.hpp"
 
 namespace landfall::bootstrap {
@@ -37,18 +37,6 @@ void write_notes() {
                                          own_life.load(), own_process.load());
     std::ignore = ::pwrite(file.get(), text.data(), filled.size, 0);
   }
-}
-
-/// A daemon starts a container's first process from outside. Or it starts a process with no shell's
-/// variables, and returns its output by a named pipe or a socket. A shell's own pipes have no name.
-bool may_be_a_daemons() {
-  if (::getppid() == 0) return true;
-  if (std::getenv("PWD") != nullptr) return false;  // NOLINT(concurrency-mt-unsafe)
-  namespace fs = std::filesystem;
-  const fs::path errors = "/proc/self/fd/2";
-  std::error_code ignored;
-  return fs::is_socket(errors, ignored) ||
-         (fs::is_fifo(errors, ignored) && fs::read_symlink(errors, ignored).is_absolute());
 }
 
 void tell_of_running_alone() {

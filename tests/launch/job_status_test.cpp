@@ -50,6 +50,9 @@ class Story {
     membership::Roster roster;
     for (Rank rank = 0; rank < (verb == "alone" ? 1U : 3U); ++rank)
       roster.push_back({.life = rank + 1, .rank = rank, .run = {number}});
+    for (const Ending& ending : endings_) {
+      if (ending.remedy == Remedy::left_out) roster.at(ending.rank).life = 0;
+    }
     log_.apply({Kind::found, roster,
                 bootstrap::hash_of_stage(verb == "stage" ? std::to_string(number) : "")});
   }
@@ -113,6 +116,10 @@ TEST(JobStatus, IsZeroOnlyIfEveryFailureWasMadeUpFor) {
       {3, "stage, view, done, exit 1 3 left-out, view, stage, view, done"},
       {3, "join, view, done, close 1, view, exit 1 3 left-out"},
       {3, "alone, view, done, exit 0 3 restarted"},
+      // A later stage that lacks the rank.
+      {0, "stage, view, exit 1 137 left-out, view, done, stage, view"},
+      {137, "stage, view, exit 1 137 left-out, view, done, stage"},
+      {137, "stage, view, done, exit 1 137 left-out, stage"},
       // --min-ranks.
       {0, "min-ranks 2, join, view, exit 1 137 restarted, view, done"},
       {9, "min-ranks 2, join, view, exit 1 137 restarted, exit 2 9 restarted, view, done"},

@@ -4,8 +4,10 @@
 
 namespace landfall::launch {
 
-/// A hosts file means fixed ports, so a job that joins gets a loopback of its own.
-inline constexpr const char* isolate = R"(set -- unshare --map-root-user --net \
+/// A hosts file means fixed ports, so a job that joins gets a loopback of its own. Root takes no user
+/// namespace, in which its pipes would be small whenever other tests hold many.
+inline constexpr const char* isolate = R"(unshare --net true 2>/dev/null || as_root=--map-root-user
+    set -- unshare $as_root --net \
     sh -c '/sbin/ip link set lo up && exec "$@"' sh "$@")";
 
 /// Starts ranks through a stand-in for ssh, which like ssh passes on neither the environment nor

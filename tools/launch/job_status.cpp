@@ -33,12 +33,21 @@ bool has_begun_a_later_stage(Rank rank, std::size_t stage, const History& log) {
                      });
 }
 
+/// Only in views does a program learn which ranks are there, and deal out the work of the others.
+bool is_missed_by_a_later_stage(Rank rank, std::size_t stage, const History& log) {
+  return std::any_of(log.jobs().begin() + static_cast<std::ptrdiff_t>(stage) + 1, log.jobs().end(),
+                     [&](const Job& later) {
+                       return rank < later.size() && later.founders()[rank].is_vacancy() && later.workers().empty();
+                     });
+}
+
 /// A restart is an ending of its own, which counts too.
 bool is_made_up_for(const Ending& ending, const History& log) {
   const bool was_restarted = ending.remedy == Remedy::restarted;
   if (!ending.stage) return was_restarted;
   if (*ending.stage >= log.jobs().size()) return false;  // The log can no longer be read.
   const Job& stage = log.jobs()[*ending.stage];
+  if (is_missed_by_a_later_stage(ending.rank, *ending.stage, log)) return false;
   if (went_on_without(ending, stage)) return true;
   if (stage.is_done()) return !ending.is_own_failure() && !ending.owes_output;
   if (!was_restarted) return false;
@@ -137,7 +146,7 @@ JobStatus status_of(std::span<const Ending> endings, const History& log, const D
   if (has_no_job && demands.must_be_joined) {
     return {EXIT_FAILURE,
             "no rank has joined the job that --stage names. If a wrapper or container clears the "
-            "environment, each ran as a job of its own: have it pass on the LANDFALL_ variables"};
+            "environment, each ran as a job of its own: have it pass on the LANDFALL_ variables. If the program is of another release than this command, rebuild it"};
   }
   std::set<Rank> lone_ranks;
   for (const Ending& ending : endings) {

@@ -53,10 +53,12 @@ constexpr const char* servant =
     R"sh(speaker=$!; fi; )sh"
     // A restart opens this pipe, to end a process whose host has not seen its connection fail.
     R"sh({ exec 3<&- 4>&- 7>&-; true <"$folder/end" && end; } & )sh"
-    // Sleeps are counted, so that a pause of the whole host ends nothing. Until the trap is set,
-    // this signal is ignored.
-    R"sh({ exec 4>&- 7>&-; silence=0; trap silence=0 URG; while [ $silence -lt "$4" ]; do )sh"
-    R"sh(silence=$((silence + 1)); sleep 1 || silence=0; done; end; } 3<&- & watchdog=$!; )sh"
+    // Sleeps are counted, so that a pause of the whole host ends nothing. The clock only makes
+    // up for their drift. Until the trap is set, this signal is ignored.
+    R"sh({ exec 4>&- 7>&-; silence=0 before=0; trap silence=0 URG; while [ $silence -le "$4" ]; do )sh"
+    R"sh(read -r now _ </proc/uptime || now=0; now=${now%.*}; )sh"
+    R"sh(silence=$((silence + 1 + (now - before == 2))); before=$now; )sh"
+    R"sh(sleep 1 || silence=0; done; end; } 3<&- & watchdog=$!; )sh"
     R"sh(echo $watchdog >"$folder/watchdog"; )sh"
     // A cleaner of TMPDIR may take the files, or their folder. So does the rank's end, which is why
     // they must be missed twice.
@@ -147,7 +149,7 @@ std::chrono::seconds longest_silence() {
 Command around(const Command& program) {
   return wrapped(
       {"setsid", "--wait", "/bin/sh", "-c", script, "landfall", std::filesystem::current_path(),
-       servant, std::to_string(longest_silence().count())},
+       servant, std::to_string((longest_silence() + time_to_get_through).count())},
       program);
 }
 

@@ -20,8 +20,11 @@ inline constexpr const char* end_if_stopped = "end_if_stopped";
 inline constexpr const char* has_ended = "landfall-has-ended";
 inline constexpr const char* is_there = "landfall-is-there";
 
-/// For so long the launcher and a host wait for each other: five peer timeouts, and 30 s at least.
+/// The launcher and a host outlast an outage of so long: five peer timeouts, and 30 s at least.
 std::chrono::seconds longest_silence();
+/// They wait this much longer, since the last pulse came before it, and a probe takes time after
+/// it.
+inline constexpr std::chrono::seconds time_to_get_through{4};
 
 /// `program` under a keeper, in this process's working folder.
 Command around(const Command& program);

@@ -39,9 +39,12 @@ Clock::duration Silence::probe_period() const {
 }
 
 bool Silence::is_fatal() const {
+  // The last probe before an outage may be that much older than the last pulse would be.
+  if (answered_at_ == 0s)
+    return length_ >= longest_ + (is_blocked_ ? 2 : 1) * keeper::time_to_get_through;
   // TCP doubles its pauses, so it has tried twice more by four times the end of an outage. A
   // connection that is silent for longer is dead, however well its host answers.
-  return length_ - answered_at_ >= longest_ ||
+  return length_ - answered_at_ >= longest_ + keeper::time_to_get_through ||
          length_ >= std::clamp<Clock::duration>(4 * mended_at_, longest_, 5 * longest_);
 }
 

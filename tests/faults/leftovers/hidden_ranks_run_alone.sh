@@ -1,14 +1,14 @@
 #!/usr/bin/env bash
 # A model-made test of I11. Each rank asks a daemon to run its program, as `docker run` does, so the program has neither
 # the launcher's variables nor its ancestry. The job has no `--stage`. It must be one job, or fail.
-# CONTROL: it has `--stage`, and the LANDFALL_ variables are passed on.
+# CONTROL: it has `--stage`, and the LANDFALL_ variables are passed on. SCRIPT is a shell line around the program.
 source "$(dirname "$0")/../launcher/lib.sh"
 build ../launcher/program
 for rank in 0 1 2; do
   mkfifo request.$rank output.$rank status.$rank
   (
     mapfile -t variables <request.$rank
-    env -i "${variables[@]}" ./program hello >output.$rank 2>&1
+    env -i "${variables[@]}" ${SCRIPT:+sh -c "$SCRIPT" sh} ./program hello >output.$rank 2>&1
     echo $? >status.$rank
   ) &
 done

@@ -1,0 +1,13 @@
+# A connection that dies in an outage fails late (open)
+
+**Found.** By a model-made test of the operator's work. It was a known issue.
+
+**Cause.** After an outage, a connection gets four times as long as that lasted, since TCP doubles its pauses.
+
+**Fix.** None. Until TCP next resends, a live connection and a dead one carry the same packets, which is none,
+and the launcher owns neither end's socket. Any earlier verdict would end healthy ranks after an outage of 16
+s, as user-01 did. To carry the streams over to a new connection would be a new protocol.
+
+**Test.** sites/connection_dies_in_outage.sh is expected to fail.
+
+**Cost.** None.

@@ -1,0 +1,4 @@
+#!/usr/bin/env bash
+# As leftovers/hidden_ranks_run_alone.sh, but the daemon runs a script, of which the program is a child.
+export SCRIPT='"$@" && echo done'
+source "$(dirname "$0")/../leftovers/hidden_ranks_run_alone.sh"
