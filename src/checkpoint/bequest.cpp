@@ -20,16 +20,15 @@ std::string heading(Heir::Ask ask, const wire::Member& sender) {
   return append(question, Heir::Heading{ask, sender.generation + 1});
 }
 
-template <typename T>
-std::vector<T> values_in(Answer answer) {
-  return wire::Letter{{}, std::move(answer).value_or("")}.enclosed<T>();
-}
-
 }  // namespace
 
-Bequest::Bequest(Courier::Trip& trip, const Images& images, Rank first,
+Bequest::Bequest(Courier::Trip& trip, Heir& heir, const Images& images, Rank first,
                  std::vector<std::uint64_t> kernels)
-    : trip_(trip), first_(first), kernels_(std::move(kernels)), known_lives_{trip.self().life} {
+    : trip_(trip),
+      heir_(heir),
+      first_(first),
+      kernels_(std::move(kernels)),
+      known_lives_{trip.self().life} {
   for (const auto& [name, image] : images) items_.push_back({name, image});
 }
 
@@ -45,12 +44,13 @@ bool Bequest::run() {
   Clock::duration widened_at = began_at;
   while (!std::ranges::all_of(items_, [this](Item& item) { return is_safe(item); })) {
     find_candidates();
+    rule_out_leavers();
     give_up_on_the_silent();
     if (keep_sending()) {
       widened_at = trip_.age();
     } else {
       // However many are silent, they are waited for together.
-      if (trip_.age() - widened_at >= trip_.timeout() / 30) {
+      if (trip_.age() - std::max(widened_at, answered_at_) >= trip_.timeout() / 30) {
         width = std::min(2 * count(greeted) + 2, candidates_.size());
         widened_at = trip_.age();
       }
@@ -78,27 +78,33 @@ void Bequest::ask_who_leaves() {
   patience = std::min<Clock::duration>({patience, 2s, trip_.timeout() / 3});
   const Clock::duration limit = patience + std::min<Clock::duration>(1s, trip_.timeout() / 6);
 
-  std::vector<Heir::Mark> marks;
-  for (Rank rank = 0; marks.size() != kernels_.size(); ++rank) {
-    if (rank == kernels_.size() || trip_.age() >= limit) return;
+  // Even an answer that comes too late for this saves questions.
+  const auto is_known = std::make_shared<bool>();
+  for (Rank rank = 0; rank < kernels_.size() && !*is_known && trip_.age() < limit; ++rank) {
     const auto found = trip_.processes().find(rank);
     if (found == trip_.processes().end()) continue;
     const Process lowest = found->second;
     if (lowest.session == 0 || lowest.is_suspected) continue;
 
-    const auto answer = std::make_shared<std::optional<Answer>>();
+    const auto has_ended = std::make_shared<bool>();
     for (const auto& [ask, until] : {std::pair(Heir::Ask::who_leaves, patience),
                                      std::pair(Heir::Ask::who_leaves_now, limit)}) {
-      if (*answer) break;
-      trip_.ask(lowest, heading(ask, trip_.self()), [answer](Answer given) {
-        if (!*answer) answer->emplace(std::move(given));
+      if (*has_ended) break;
+      trip_.ask(lowest, heading(ask, trip_.self()), [=, this](const Answer& answer) {
+        *has_ended = true;
+        if (answer && heir_.note_leavers(*answer)) *is_known = true;
       });
-      while (!*answer && trip_.age() < until) trip_.wait();
+      while (!*has_ended && trip_.age() < until) trip_.wait();
     }
-    marks = values_in<Heir::Mark>(answer->value_or(std::nullopt));
   }
+}
+
+void Bequest::rule_out_leavers() {
+  const std::vector<Heir::Mark> marks = heir_.leavers();
   for (Candidate& candidate : candidates_) {
-    if (marks[candidate.member.rank] == candidate.member.generation + 1) rule_out(candidate);
+    if (candidate.state != Candidate::State::out &&
+        marks[candidate.member.rank] > candidate.member.generation)
+      rule_out(candidate);
   }
 }
 
@@ -222,9 +228,11 @@ void Bequest::ask(Candidate& candidate, std::string question, std::vector<std::s
   candidate.state = items.empty() ? Candidate::State::greeted : Candidate::State::receiving;
   candidate.asked_at = trip_.age();
   auto take_answer = [this, &candidate, items = std::move(items)](Answer answer) {
+    answered_at_ = trip_.age();
+    if (answer && heir_.note_leavers(*answer)) answer = "";
     if (candidate.state == Candidate::State::out) return;
-    if (!answer && process_of(candidate) != nullptr) has_missed_any_ = true;
-    const auto values = values_in<std::uint64_t>(std::move(answer));
+    if (!answer) has_missed_any_ = true;
+    const auto values = wire::Letter{{}, std::move(answer).value_or("")}.enclosed<std::uint64_t>();
     if (values.size() != items.size() + 1) return rule_out(candidate);
     if (std::exchange(candidate.kernel, values.front()) != values.front()) hosts_.reset();
     candidate.state = Candidate::State::willing;

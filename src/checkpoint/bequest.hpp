@@ -15,7 +15,7 @@ namespace landfall::checkpoint {
 class Bequest {
  public:
   /// It begins with the rank `first`. `kernels` has those of the ranks as they were last seen.
-  Bequest(Courier::Trip& trip, const Images& images, Rank first,
+  Bequest(Courier::Trip& trip, Heir& heir, const Images& images, Rank first,
           std::vector<std::uint64_t> kernels);
 
   /// Blocks. False if some image has found no taker, and a process that may stay was out of reach.
@@ -48,6 +48,7 @@ class Bequest {
   [[nodiscard]] const Process* process_of(const Candidate& candidate) const;
   [[nodiscard]] std::size_t count(Candidate::State state) const;
   [[nodiscard]] bool has_last_copies() const;
+  void rule_out_leavers();
   void rule_out(Candidate& candidate);
   void give_up_on_the_silent();
   bool are_apart(const Candidate& one, const Candidate& other);
@@ -58,6 +59,7 @@ class Bequest {
   void ask(Candidate& candidate, std::string question, std::vector<std::size_t> items);
 
   Courier::Trip& trip_;
+  Heir& heir_;  ///< It collects who is leaving.
   Rank first_;
   std::vector<std::uint64_t> kernels_;
   std::vector<Item> items_;
@@ -65,6 +67,7 @@ class Bequest {
   std::set<std::uint64_t> known_lives_;
   std::optional<Hosts> hosts_;     ///< Of the candidates that may stay. It is made when needed.
   Clock::duration progress_at_{};  ///< When a candidate last had more of an image.
+  Clock::duration answered_at_{};
   bool has_missed_any_ = false;
 };
 

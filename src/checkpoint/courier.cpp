@@ -116,15 +116,22 @@ void Courier::Trip::ask(const Process& process, std::string question, Handler ha
   questions_.emplace(tag, Question{process, bytes, std::move(handler), age_});
   if (process.session == 0) return;
   courier_->send(process.member.rank, tag, bytes, [courier = courier_, tag](const Completion& end) {
+    if (end.error.code == ErrorCode::peer_left) return courier->note({tag, ""});
     if (!end.ok()) courier->note({tag, std::nullopt});
   });
 }
 
 void Courier::Trip::wait() {
-  const bool has_calls = std::ranges::any_of(
-      questions_, [](const auto& entry) { return entry.second.to.session == 0; });
-  if (has_calls) {
-    rpc_.wait(Clock::now() + 1ms);
+  // The loop of calls does not wake for what comes by a session.
+  std::size_t calls = 0;
+  Clock::duration wake_at = age_ + moment;
+  for (const auto& [tag, question] : questions_) {
+    calls += question.to.session == 0 ? 1 : 0;
+    wake_at = std::min(wake_at, question.to.session == 0 ? question.call_at
+                                                         : age_ + 1ms + (age_ - question.asked_at));
+  }
+  if (calls > 0) {
+    rpc_.wait(Clock::now() + (wake_at - age_));
   } else {
     std::unique_lock lock(courier_->mutex_);
     courier_->has_changed_.wait_for(lock, moment, [this] { return !courier_->arrivals_.empty(); });
@@ -132,7 +139,8 @@ void Courier::Trip::wait() {
   const Clock::time_point now = Clock::now();
   age_ += std::min<Clock::duration>(now - std::exchange(counted_at_, now), timeout() / 10);
   // First, since a process that has gone may have answered before it went.
-  if (age_ - looked_at_ >= moment) look_at_processes();
+  if (age_ - looked_at_ >= std::min<Clock::duration>(moment + core_.size * 1ms, 500ms))
+    look_at_processes();
 
   std::unique_lock lock(courier_->mutex_);
   std::vector<Arrival> arrivals = std::exchange(courier_->arrivals_, {});
@@ -145,7 +153,7 @@ void Courier::Trip::wait() {
     }
   }
 
-  std::vector<Tag> failed;
+  std::vector<Arrival> failed;
   for (auto& [tag, question] : questions_) {
     const auto holder = processes_.find(question.to.member.rank);
     const bool is_gone =
@@ -153,12 +161,12 @@ void Courier::Trip::wait() {
     if (is_gone || holder->second.session != question.to.session) question.to.session = 0;
     if (question.to.session != 0) continue;
     if (is_gone || age_ - question.asked_at >= timeout()) {
-      failed.push_back(tag);
+      failed.emplace_back(tag, is_gone ? std::optional("") : std::nullopt);
     } else if (age_ >= question.call_at) {
       call(tag, question);
     }
   }
-  for (const Tag tag : failed) settle(tag, std::nullopt);
+  for (const auto& [tag, answer] : failed) settle(tag, answer);
 }
 
 void Courier::Trip::call(Tag tag, Question& question) {
@@ -195,7 +203,7 @@ void Courier::Trip::take_outcome(Tag tag, bool was_enclosed, bootstrap::Outcome&
       outcome.result == bootstrap::Result::answered
           ? outcome.is(Verdict::accepted) || outcome.is(Verdict::not_yet) || is_joining
           : outcome.refusals.empty();
-  if (!may_answer) return settle(tag, std::nullopt);
+  if (!may_answer) return settle(tag, "");
   if (was_enclosed && outcome.is(Verdict::accepted)) question.enclose_at = age_ + timeout() / 3;
   question.call_at = age_ + question.pause;
   question.pause = std::min<Clock::duration>(2 * question.pause + 1ms, 100ms);

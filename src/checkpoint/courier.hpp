@@ -54,7 +54,8 @@ class Courier::Trip {
     std::uint64_t session = 0;  ///< 0 if it must be called.
     bool is_suspected = false;
   };
-  /// It gets nothing if the process has gone, or has been out of reach for `timeout`.
+  /// It gets an empty answer if the process has gone, and none if it was out of reach for
+  /// `timeout`.
   using Handler = std::function<void(std::optional<std::string>)>;
 
   /// `members` has the generation of each that is known to serve sessions, as this one must.

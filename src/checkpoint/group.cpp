@@ -23,7 +23,7 @@ std::uint64_t this_kernel() {
     hash = crc64(std::as_bytes(std::span(line, std::strlen(line))));
     return false;
   });
-  return hash;
+  return hash | 1U;
 }
 
 Group::Group(View view, Waiter waiter)

@@ -11,7 +11,7 @@
 
 namespace landfall::checkpoint {
 
-/// Tells the kernel of this host from others.
+/// Tells the kernel of this host from others. It is never 0.
 std::uint64_t this_kernel();
 
 /// The members of one view. All call these in the same order. Calls block, and throw `Exception`.

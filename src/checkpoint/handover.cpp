@@ -41,7 +41,7 @@ void Handover::serve() {
 
 void Handover::serve(const View& view) {
   serve();
-  heir_.set_members(view.members());
+  heir_.set_members(view);
   std::call_once(serves_sessions_, [this] { courier_->serve_sessions(answerer()); });
 }
 
@@ -76,11 +76,11 @@ void Handover::pass_on_if_leaving(const Label& label) {
   if (is_leaving_) hand_over(copies_->images_of(label));
 }
 
-void Handover::hand_over(const Images& images) const {
+void Handover::hand_over(const Images& images) {
   // Other members may be waiting to hear that this one leaves too.
   if (images.empty() && members_.empty()) return;
   Courier::Trip trip(courier_, members_);
-  if (!Bequest(trip, images, partner_, kernels_).run()) {
+  if (!Bequest(trip, heir_, images, partner_, kernels_).run()) {
     detail::log_warning(node_,
                         "this rank is leaving before `finish`, and has reached no other that takes "
                         "its copies of the checkpoint");

@@ -35,7 +35,7 @@ class Handover : public std::enable_shared_from_this<Handover> {
 
  private:
   Courier::Answerer answerer();
-  void hand_over(const Images& images) const;
+  void hand_over(const Images& images);
 
   Channel node_;
   std::shared_ptr<Copies> copies_ = std::make_shared<Copies>();

@@ -5,36 +5,62 @@
 #include "node/inner_posts.hpp"
 
 namespace landfall::checkpoint {
+namespace {
 
-void Heir::set_members(std::span<const Rank> members) {
+constexpr std::string_view no_kernel("\0\0\0\0\0\0\0\0", sizeof(std::uint64_t));
+
+}  // namespace
+
+void Heir::set_members(const View& view) {
   const std::scoped_lock lock(mutex_);
-  members_.assign(members.begin(), members.end());
-  for (const Rank member : members) {
-    if (!waiting_.contains(member)) leavers_[member] = 0;
-  }
+  members_.clear();
+  for (const Rank rank : view.members()) members_[rank] = view.generation_of(rank) + 1;
 }
 
 void Heir::stop_taking() {
   const std::scoped_lock lock(mutex_);
   is_taking_ = false;
+  leavers_[node_.rank()] = detail::generation_of(node_) + 1;
+}
+
+std::string Heir::list_of_leavers() const {
+  std::string answer(no_kernel);
+  for (const Mark mark : leavers_) append(answer, mark);
+  return answer;
+}
+
+bool Heir::note_leavers(std::string_view answer) {
+  const std::scoped_lock lock(mutex_);
+  if (!answer.starts_with(no_kernel) ||
+      answer.size() != no_kernel.size() + leavers_.size() * sizeof(Mark))
+    return false;
+  const auto marks = std::as_bytes(std::span(answer.substr(no_kernel.size())));
+  for (std::size_t rank = 0; rank < leavers_.size(); ++rank)
+    leavers_[rank] = std::max(leavers_[rank], wire::load<Mark>(marks.subspan(rank * sizeof(Mark))));
+  return true;
+}
+
+std::vector<Heir::Mark> Heir::leavers() {
+  const std::scoped_lock lock(mutex_);
+  return leavers_;
 }
 
 void Heir::answer(Rank source, std::span<const std::byte> question, Reply reply) {
   if (question.size() < sizeof(Heading)) return;
   const auto [ask, sender] = wire::load<Heading>(question);
   const std::scoped_lock lock(mutex_);
-  if (ask == Ask::take) return reply(is_taking_ ? take(question.subspan(sizeof(Heading))) : "");
+  leavers_[source] = std::max(leavers_[source], sender);
+  if (ask == Ask::take)
+    return reply(is_taking_ ? take(question.subspan(sizeof(Heading))) : list_of_leavers());
 
-  leavers_[source] = sender;
   waiting_.erase(source);
-  const bool do_all_leave =
-      std::ranges::all_of(members_, [this](Rank rank) { return leavers_[rank] != 0; });
+  const bool do_all_leave = std::ranges::all_of(
+      members_, [this](const auto& member) { return leavers_[member.first] >= member.second; });
   if (!do_all_leave && ask == Ask::who_leaves) {
     waiting_.emplace(source, std::move(reply));
     return;
   }
-  std::string marks;
-  for (const Mark mark : leavers_) append(marks, mark);
+  const std::string marks = list_of_leavers();
   reply(marks);
   if (!do_all_leave) return;
   for (auto& [rank, held] : std::exchange(waiting_, {})) held(marks);

@@ -16,12 +16,13 @@ class Heir {
   using Reply = Function<void(std::string)>;
 
   enum class Ask : std::uint32_t {
-    /// The sender is leaving. Once all members are, the answer has a `Mark` for each rank.
+    /// The sender is leaving. Once all members are, the answer has 8 zero bytes, and then a `Mark`
+    /// for each rank.
     who_leaves,
     /// The same, but it wants the answer now.
     who_leaves_now,
     /// Any number of `Piece`s follow, each with its bytes. The answer has this host's kernel, and
-    /// then what `Copies::take` says of each piece. It is empty if this process is leaving too.
+    /// then what `Copies::take` says of each piece. A process that is leaving answers as above.
     take,
   };
   /// One more than the generation of a process that is leaving, or 0.
@@ -35,19 +36,23 @@ class Heir {
   Heir(const Channel& node, std::shared_ptr<Copies> copies)
       : node_(node), copies_(std::move(copies)), leavers_(node.size()) {}
 
-  void set_members(std::span<const Rank> members);
+  void set_members(const View& view);
   void answer(Rank source, std::span<const std::byte> question, Reply reply);
   /// Once it has returned, no other process comes to count on this one.
   void stop_taking();
+  /// Takes in an answer that says who is leaving. False if it is no such answer.
+  bool note_leavers(std::string_view answer);
+  [[nodiscard]] std::vector<Mark> leavers();
 
  private:
+  [[nodiscard]] std::string list_of_leavers() const;
   std::string take(std::span<const std::byte> pieces);
 
   Channel node_;
   std::shared_ptr<Copies> copies_;
   const std::uint64_t kernel_ = this_kernel();
   std::mutex mutex_;
-  std::vector<Rank> members_;
+  std::map<Rank, Mark> members_;
   std::vector<Mark> leavers_;
   std::map<Rank, Reply> waiting_;
   bool is_taking_ = true;
