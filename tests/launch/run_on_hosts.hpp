@@ -4,8 +4,8 @@
 
 namespace landfall::launch {
 
-/// A hosts file means fixed ports, so a job that joins gets a loopback of its own. Root takes no user
-/// namespace, in which its pipes would be small whenever other tests hold many.
+/// A hosts file means fixed ports, so a job that joins gets a loopback of its own. Root takes no
+/// user namespace, in which its pipes would be small whenever other tests hold many.
 inline constexpr const char* isolate = R"(unshare --net true 2>/dev/null || as_root=--map-root-user
     set -- unshare $as_root --net \
     sh -c '/sbin/ip link set lo up && exec "$@"' sh "$@")";

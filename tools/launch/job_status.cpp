@@ -37,7 +37,8 @@ bool has_begun_a_later_stage(Rank rank, std::size_t stage, const History& log) {
 bool is_missed_by_a_later_stage(Rank rank, std::size_t stage, const History& log) {
   return std::any_of(log.jobs().begin() + static_cast<std::ptrdiff_t>(stage) + 1, log.jobs().end(),
                      [&](const Job& later) {
-                       return rank < later.size() && later.founders()[rank].is_vacancy() && later.workers().empty();
+                       return rank < later.size() && later.founders()[rank].is_vacancy() &&
+                              later.workers().empty();
                      });
 }
 
@@ -146,7 +147,8 @@ JobStatus status_of(std::span<const Ending> endings, const History& log, const D
   if (has_no_job && demands.must_be_joined) {
     return {EXIT_FAILURE,
             "no rank has joined the job that --stage names. If a wrapper or container clears the "
-            "environment, each ran as a job of its own: have it pass on the LANDFALL_ variables. If the program is of another release than this command, rebuild it"};
+            "environment, each ran as a job of its own: have it pass on the LANDFALL_ variables. "
+            "If the program is of another release than this command, rebuild it"};
   }
   std::set<Rank> lone_ranks;
   for (const Ending& ending : endings) {
