@@ -1,0 +1,62 @@
+// A model-made test of StarPU-MPI's barrier and shutdown. It knows nothing of Landfall.
+#include <starpu_mpi.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+static int rank;
+
+static starpu_data_handle_t handle_of(int* value) {
+  starpu_data_handle_t handle = NULL;
+  starpu_variable_data_register(&handle, STARPU_MAIN_RAM, (uintptr_t)value, sizeof *value);
+  return handle;
+}
+
+// Rank 0 has an old synchronous send pending, and a new plain one that has ended.
+static void ended_send(int is_control) {
+  int values[2] = {rank, rank};
+  starpu_data_handle_t early = handle_of(&values[0]);
+  starpu_data_handle_t late = handle_of(&values[1]);
+  if (rank == 0) {
+    starpu_mpi_req request = NULL;
+    starpu_mpi_issend(early, &request, 1, 1, MPI_COMM_WORLD);
+    sleep(1);
+    starpu_mpi_send(late, 2, 2, MPI_COMM_WORLD);
+    if (is_control) sleep(1);
+    starpu_mpi_barrier(MPI_COMM_SELF);
+    MPI_Barrier(MPI_COMM_WORLD);
+    starpu_mpi_wait(&request, MPI_STATUS_IGNORE);
+  } else {
+    if (rank == 2) starpu_mpi_recv(late, 0, 2, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank == 1) starpu_mpi_recv(early, 0, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  }
+  starpu_data_unregister(early);
+  starpu_data_unregister(late);
+}
+
+// Two ranks send a result, and rank 0 takes only rank 1's, once both are there.
+static void spare_result(int is_control) {
+  int value = rank;
+  starpu_data_handle_t result = handle_of(&value);
+  for (int turn = 1; turn <= 2; ++turn) {
+    if (rank == (is_control ? turn : 3 - turn)) starpu_mpi_send(result, 0, 1, MPI_COMM_WORLD);
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+  if (rank == 0) starpu_mpi_recv(result, 1, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  starpu_data_unregister(result);
+  if (rank == 0 && value != 1) puts("WRONG");
+}
+
+int main(int count, char** arguments) {
+  int level = 0;
+  MPI_Init_thread(&count, &arguments, MPI_THREAD_MULTIPLE, &level);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  if (starpu_mpi_init_conf(NULL, NULL, 0, MPI_COMM_WORLD, NULL) != 0) return 2;
+  starpu_mpi_barrier(MPI_COMM_WORLD);
+  (strcmp(arguments[1], "ended_send") == 0 ? ended_send : spare_result)(*arguments[2] != '0');
+  starpu_mpi_shutdown();
+  MPI_Finalize();
+  printf("rank %d is done\n", rank);
+  return 0;
+}

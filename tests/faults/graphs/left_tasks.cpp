@@ -1,0 +1,59 @@
+// A model-made test of the tasks and closures that OpenMP callbacks leave behind.
+#include <landfall/adapters/openmp.hpp>
+#include <landfall/ordered_queue.hpp>
+
+#include "../core/common.hpp"
+
+namespace {
+
+void ignore(const Completion& /*done*/) {}
+
+/// A block lands while the only worker computes. Its task answers, and the worker awaits that.
+void overdue(openmp::TeamQueue& team) {
+  const Node node = Node::join(Options::from_environment(), team);
+  std::atomic<bool> has_landed = false;
+  const auto start = [&](const openmp::Finish& finish) {
+    node.receive(0, 1, {}, [&](const Completion&) {
+#pragma omp task default(shared)
+      node.send(0, 2, {}, ignore);
+      has_landed = true;
+    });
+    node.send(0, 1, {}, ignore);
+    if (!is_control()) await(5, [&] { return has_landed.load(); });
+    finish(block_on([&](Callback then) { node.receive(0, 2, {}, std::move(then)); }));
+  };
+  say("run=%s", code_of(team.run(start, 2)));
+}
+
+/// Ordered callbacks keep a count of leases with no lock. A capture returns its lease as it ends.
+void lease(openmp::TeamQueue& team) {
+  OrderedQueue ordered(team);
+  const Node node = Node::join(Options::from_environment(), ordered);
+  std::atomic<int> leases = 1;
+  std::atomic<bool> has_begun = false;
+  const auto start = [&](const openmp::Finish& finish) {
+    std::shared_ptr<void> held(nullptr, [&](void*) { --leases; });
+    node.receive(0, 1, {}, [&, held = std::move(held)](const Completion&) {
+      if (is_control()) return;
+#pragma omp task default(shared)
+      await(2, [&] { return has_begun.load(); });
+    });
+    node.receive(0, 1, {}, [&, finish](const Completion& done) {
+      const int before = leases;
+      has_begun = true;
+      await(2, [&] { return leases != before; });
+      leases = before + 1;
+      finish(done);
+    });
+    for (int block = 0; block < 2; ++block) node.send(0, 1, {}, ignore);
+  };
+  team.run(start, 4);
+  say("leases=%d", leases.load());
+}
+
+}  // namespace
+
+int main(int /*count*/, char** arguments) {
+  openmp::TeamQueue team;
+  (std::string_view(arguments[1]) == "lease" ? lease : overdue)(team);
+}
