@@ -24,21 +24,24 @@ the code is longer than before.
 **The test.** `ARandomHistory` runs real nodes through random closes, exits, kills of a host, restarts,
 outages, views, saves and restores. The code before this rule fails 3 of its 12 histories.
 
+It has no shortage of room and no slow or silent link, so it missed [six later finds](finds/heirs.md).
+
 It also showed a wait that is no loss. A replacement whose only informant closes before it has heard of
 the old revocations holds its deliveries back for 7.7 s.
 
 **A first version was slow on crowded cores.** When the lowest member answered late, every leaver
 greeted every other. A leaver's refusal now says whom it knows to be leaving. These are the slowest
-`close` on 4 shared cores over loopback, from one run, or two for the last column:
+`close` on 4 shared cores over loopback, from one run each. Two partners that leave together now
+send the same pieces to the same heirs, which saves room and costs time.
 
 | Who closes | Before | First version | Now |
 |---|---|---|---|
-| All of 256 ranks, with 1 MB each | 2.5 s | 10.9 s | 1.6 to 1.9 s |
+| All of 256 ranks, with 1 MB each | 2.5 s | 10.9 s | 1.7 s |
 | 127 of 128, while rank 0 is stopped | 10.7 s | 7.4 s | 6.6 s |
 | One of 32, while 16 are stopped | 7.5 s | 6.4 s | 6.3 s |
-| Two of 4, with 200 MB each | 2.5 s | 3.0 s | 3.2 to 3.5 s |
-| Two of 4, with 2 MB each at 8 Mbit/s | 10.9 s | 9.2 s | 9.2 to 10.8 s |
-| Two of 4, 3 s before a long outage ends | Lost | 4.3 s | 4.2 to 4.4 s |
+| Two of 4, with 200 MB each | 2.5 s | 3.0 s | 4.4 s |
+| Two of 4, with 2 MB each at 8 Mbit/s | 10.9 s | 9.2 s | 15.1 s |
+| Two of 4, 3 s before a long outage ends | Lost | 4.3 s | 5.2 s |
 
 **Cost.** A healthy job pays one lock in each save. A leaver's images are copied once more at each end,
 at most 2 MiB in one step of the heir's control thread, and each piece takes a round trip. A leaver

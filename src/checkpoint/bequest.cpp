@@ -22,11 +22,11 @@ std::string heading(Heir::Ask ask, const wire::Member& sender) {
 
 }  // namespace
 
-Bequest::Bequest(Courier::Trip& trip, Heir& heir, const Images& images, Rank first,
+Bequest::Bequest(Courier::Trip& trip, Heir& heir, const Images& images, Rank partner,
                  std::vector<std::uint64_t> kernels)
     : trip_(trip),
       heir_(heir),
-      first_(first),
+      partner_(partner),
       kernels_(std::move(kernels)),
       known_lives_{trip.self().life} {
   for (const auto& [name, image] : images) items_.push_back({name, image});
@@ -36,15 +36,15 @@ bool Bequest::run() {
   using enum Candidate::State;
   find_candidates();
   // If these are stopped, their time runs from now.
-  if (!items_.empty()) greet(2);
+  constexpr std::size_t few = 8;
+  if (!items_.empty()) greet(candidates_.size() <= few ? few : 2);
   ask_who_leaves();
+  rule_out_leavers();
 
   std::size_t width = 2;
-  const Clock::duration began_at = trip_.age();
-  Clock::duration widened_at = began_at;
+  Clock::duration widened_at = trip_.age();
   while (!std::ranges::all_of(items_, [this](Item& item) { return is_safe(item); })) {
     find_candidates();
-    rule_out_leavers();
     give_up_on_the_silent();
     if (keep_sending()) {
       widened_at = trip_.age();
@@ -57,13 +57,22 @@ bool Bequest::run() {
       greet(width);
       if (count(greeted) + count(receiving) == 0) break;
     }
-    // One that may be the only hope gets the whole time, even if that makes `close` late.
-    const bool must_try = count(receiving) > 0 && trip_.age() - began_at < trip_.timeout();
-    if (trip_.age() - progress_at_ >= trip_.timeout() && !(must_try && has_last_copies()))
-      return !has_last_copies();
+    if (is_time_up()) {
+      has_missed_any_ = true;
+      break;
+    }
     trip_.wait();
+    rule_out_leavers();
   }
-  return !has_missed_any_ || trip_.processes().empty() || !has_last_copies();
+  for (std::size_t index = 0; index < items_.size() && !trip_.processes().empty(); ++index) {
+    const auto has_refused = [index](const Candidate& each) {
+      return each.state == willing && each.has[index] == Copies::refused;
+    };
+    if (!is_safe(items_[index]) &&
+        (has_missed_any_ || std::ranges::any_of(candidates_, has_refused)))
+      return false;
+  }
+  return true;
 }
 
 bool Bequest::has_last_copies() const {
@@ -86,6 +95,9 @@ void Bequest::ask_who_leaves() {
     const Process lowest = found->second;
     if (lowest.session == 0 || lowest.is_suspected) continue;
 
+    for (Candidate& candidate : candidates_) {
+      if (candidate.member.life == lowest.member.life && !items_.empty()) greet(candidate);
+    }
     const auto has_ended = std::make_shared<bool>();
     for (const auto& [ask, until] : {std::pair(Heir::Ask::who_leaves, patience),
                                      std::pair(Heir::Ask::who_leaves_now, limit)}) {
@@ -103,7 +115,8 @@ void Bequest::rule_out_leavers() {
   const std::vector<Heir::Mark> marks = heir_.leavers();
   for (Candidate& candidate : candidates_) {
     if (candidate.state != Candidate::State::out &&
-        marks[candidate.member.rank] > candidate.member.generation)
+        (marks[candidate.member.rank] > candidate.member.generation ||
+         process_of(candidate) == nullptr))
       rule_out(candidate);
   }
 }
@@ -111,12 +124,16 @@ void Bequest::rule_out_leavers() {
 /// A replacement may join at any moment, and need not be a member of any view. The hosts take
 /// turns, so that a faulty one does not use up the time.
 void Bequest::find_candidates() {
+  // The partner may be leaving too. If both choose the same heirs, their images take room once.
+  const Rank first = std::max(partner_, trip_.self().rank);
   std::map<bootstrap::Address, std::size_t> counts;
   std::multimap<std::size_t, wire::Member> by_turn;
   for (const bool has_wrapped : {false, true}) {
     for (const auto& [rank, process] : trip_.processes()) {
-      if ((rank < first_) == has_wrapped && known_lives_.insert(process.member.life).second)
-        by_turn.emplace(counts[process.member.endpoint.address]++, process.member);
+      if ((rank < first) != has_wrapped || !known_lives_.insert(process.member.life).second)
+        continue;
+      const std::size_t turn = ++counts[process.member.endpoint.address];
+      by_turn.emplace(rank == partner_ ? 0 : turn, process.member);
     }
   }
   for (const auto& [turn, member] : by_turn) {
@@ -146,15 +163,25 @@ void Bequest::rule_out(Candidate& candidate) {
   }
 }
 
-/// Those that were greeted in good time share one deadline, so that `close` keeps its own.
 void Bequest::give_up_on_the_silent() {
-  for (Candidate& candidate : candidates_) {
-    const bool was_late = candidate.asked_at > trip_.timeout() * 5 / 6;
-    const Clock::duration deadline = trip_.timeout() + (was_late ? candidate.asked_at : 0s);
-    if (candidate.state != Candidate::State::greeted || trip_.age() < deadline) continue;
+  for (Candidate& each : candidates_) {
+    if (each.state != Candidate::State::greeted || trip_.age() - each.asked_at < trip_.timeout())
+      continue;
     has_missed_any_ = true;
-    rule_out(candidate);
+    rule_out(each);
   }
+}
+
+/// For a last copy each candidate gets its whole time, even if that makes `close` late. For a
+/// second one they share it. A transfer that is only slow is left to the session's own judgement.
+bool Bequest::is_time_up() const {
+  const auto is_slow = [this](const Candidate& each) {
+    const Process* const process =
+        each.state == Candidate::State::receiving ? process_of(each) : nullptr;
+    return process != nullptr && each.has_taken_bytes && !process->is_suspected;
+  };
+  return trip_.age() - progress_at_ >= trip_.timeout() && !has_last_copies() &&
+         std::ranges::none_of(candidates_, is_slow);
 }
 
 bool Bequest::are_apart(const Candidate& one, const Candidate& other) {
@@ -181,26 +208,42 @@ void Bequest::greet(std::size_t most_at_once) {
   for (Candidate& candidate : candidates_) {
     if (open >= most_at_once) return;
     if (candidate.state != Candidate::State::unasked) continue;
-    ask(candidate, heading(Heir::Ask::take, trip_.self()), {});
+    greet(candidate);
     if (candidate.state == Candidate::State::greeted) ++open;
   }
 }
 
-/// One candidate gets pieces at a time, unless it has gone quiet. False if another is needed.
-bool Bequest::keep_sending() {
-  const Clock::duration patience = trip_.timeout() / 10;
-  const auto is_prompt = [&](const Candidate& each) {
-    return each.state == Candidate::State::receiving &&
-           trip_.age() - each.asked_at < 2 * each.round_trip + patience;
-  };
-  return std::ranges::any_of(candidates_, is_prompt) ||
-         std::ranges::any_of(candidates_, [this](Candidate& each) {
-           return each.state == Candidate::State::willing && send_next_pieces(each);
-         });
+void Bequest::greet(Candidate& candidate) {
+  if (candidate.state != Candidate::State::unasked) return;
+  std::string question = heading(Heir::Ask::look, trip_.self());
+  std::vector<std::size_t> listed;
+  for (std::size_t index = 0; index < std::min(items_.size(), most_pieces); ++index) {
+    append(question, Piece{items_[index].name, items_[index].image.size()});
+    listed.push_back(index);
+  }
+  ask(candidate, Candidate::State::greeted, std::move(question), std::move(listed));
 }
 
-/// An image's first piece is empty, and finds out how much the candidate has.
-bool Bequest::send_next_pieces(Candidate& candidate) {
+/// One candidate gets pieces at a time, unless it has gone quiet. False if another is needed.
+bool Bequest::keep_sending() {
+  const Clock::duration patience =
+      trip_.timeout() / 10 / std::max<long>(1, count(Candidate::State::receiving));
+  const auto is_prompt = [&](const Candidate& each) {
+    return each.state == Candidate::State::receiving &&
+           trip_.age() - each.asked_at < 4 * each.round_trip + patience;
+  };
+  if (std::ranges::any_of(candidates_, is_prompt)) return true;
+  for (const bool only_last_copies : {true, false}) {
+    for (Candidate& each : candidates_) {
+      if (each.state == Candidate::State::willing && send_next_pieces(each, only_last_copies))
+        return true;
+    }
+  }
+  return false;
+}
+
+/// An image's first piece is empty. It reserves room, and finds out how much the candidate has.
+bool Bequest::send_next_pieces(Candidate& candidate, bool only_last_copies) {
   std::string question = heading(Heir::Ask::take, trip_.self());
   std::vector<std::size_t> sent;
   for (std::size_t index = 0; index < items_.size(); ++index) {
@@ -208,7 +251,8 @@ bool Bequest::send_next_pieces(Candidate& candidate) {
     Item& item = items_[index];
     const std::uint64_t has = candidate.has[index];
     if ((has >= item.image.size() && has != unknown) || is_safe(item)) continue;
-    if (!item.holders.empty() && !are_apart(*item.holders.front(), candidate)) continue;
+    if (!item.holders.empty() && (only_last_copies || !are_apart(*item.holders.front(), candidate)))
+      continue;
     Piece piece{item.name, item.image.size()};
     if (has != unknown) {
       piece.offset = has;
@@ -218,40 +262,62 @@ bool Bequest::send_next_pieces(Candidate& candidate) {
     sent.push_back(index);
   }
   if (sent.empty()) return false;
-  ask(candidate, std::move(question), std::move(sent));
+  ask(candidate, Candidate::State::receiving, std::move(question), std::move(sent));
   return true;
 }
 
-void Bequest::ask(Candidate& candidate, std::string question, std::vector<std::size_t> items) {
+void Bequest::ask(Candidate& candidate, Candidate::State state, std::string question,
+                  std::vector<std::size_t> items) {
   const Process* const process = process_of(candidate);
   if (process == nullptr) return rule_out(candidate);
-  candidate.state = items.empty() ? Candidate::State::greeted : Candidate::State::receiving;
+  candidate.state = state;
   candidate.asked_at = trip_.age();
-  auto take_answer = [this, &candidate, items = std::move(items)](Answer answer) {
+  // Unlike a session, a call cannot tell that a link has slowed down.
+  const bool may_be_too_large =
+      process->session == 0 && candidate.has_taken_bytes && candidate.question_bytes > fewest_bytes;
+  auto handle = [this, &candidate, may_be_too_large, items = std::move(items)](Answer answer) {
     answered_at_ = trip_.age();
     if (answer && heir_.note_leavers(*answer)) answer = "";
     if (candidate.state == Candidate::State::out) return;
-    if (!answer) has_missed_any_ = true;
-    const auto values = wire::Letter{{}, std::move(answer).value_or("")}.enclosed<std::uint64_t>();
-    if (values.size() != items.size() + 1) return rule_out(candidate);
-    if (std::exchange(candidate.kernel, values.front()) != values.front()) hosts_.reset();
-    candidate.state = Candidate::State::willing;
-    candidate.has.resize(items_.size(), unknown);
-    for (std::size_t place = 0; place < items.size(); ++place) {
-      Item& item = items_[items[place]];
-      const std::uint64_t has = candidate.has[items[place]] = values[place + 1];
-      if (has != 0 && has != Copies::refused) progress_at_ = trip_.age();
-      if (has == item.image.size()) item.holders.push_back(&candidate);
+    if (answer) return take_answer(candidate, items, std::move(*answer));
+    if (may_be_too_large) {
+      candidate.question_bytes = fewest_bytes;
+      candidate.state = Candidate::State::willing;
+      return;
     }
-    // A slow link must not look like a silent one.
-    const Clock::duration took = trip_.age() - candidate.asked_at;
-    if (items.empty()) candidate.round_trip = std::min(took, trip_.timeout() / 6);
-    const bool was_quick = took < candidate.round_trip + trip_.timeout() / 30;
-    const bool was_slow = took > 2 * candidate.round_trip + trip_.timeout() / 12;
-    if (was_quick) candidate.question_bytes = std::min(2 * candidate.question_bytes, most_bytes);
-    if (was_slow) candidate.question_bytes = std::max(candidate.question_bytes / 2, fewest_bytes);
+    has_missed_any_ = true;
+    rule_out(candidate);
   };
-  trip_.ask(*process, std::move(question), std::move(take_answer));
+  trip_.ask(*process, std::move(question), std::move(handle));
+}
+
+void Bequest::take_answer(Candidate& candidate, std::span<const std::size_t> items,
+                          std::string answer) {
+  const auto values = wire::Letter{{}, std::move(answer)}.enclosed<std::uint64_t>();
+  if (values.size() != items.size() + 1) return rule_out(candidate);
+  if (std::exchange(candidate.kernel, values.front()) != values.front()) hosts_.reset();
+  const bool was_greeted =
+      std::exchange(candidate.state, Candidate::State::willing) == Candidate::State::greeted;
+  candidate.has.resize(items_.size(), unknown);
+  for (std::size_t place = 0; place < items.size(); ++place) {
+    Item& item = items_[items[place]];
+    const std::uint64_t has = values[place + 1];
+    if (was_greeted && has == 0) continue;
+    const std::uint64_t had = std::exchange(candidate.has[items[place]], has);
+    if (has == 0 || has == Copies::refused) continue;
+    progress_at_ = trip_.age();
+    candidate.has_taken_bytes |= had != unknown;
+    if (has == item.image.size()) item.holders.push_back(&candidate);
+  }
+  // A slow link must not look like a silent one.
+  const Clock::duration took = trip_.age() - candidate.asked_at;
+  candidate.round_trip = std::min(took, was_greeted ? trip_.timeout() / 6 : candidate.round_trip);
+  // More than a round trip needs would only fill the link's queue, and hold up the heartbeats.
+  const auto enough = std::clamp<std::size_t>(candidate.round_trip / 20ns, 128 << 10, most_bytes);
+  const bool was_quick = took < 2 * candidate.round_trip + trip_.timeout() / 30;
+  const bool was_slow = took > 3 * candidate.round_trip + trip_.timeout() / 12;
+  if (was_quick) candidate.question_bytes = std::min(2 * candidate.question_bytes, enough);
+  if (was_slow) candidate.question_bytes = std::max(candidate.question_bytes / 2, fewest_bytes);
 }
 
 }  // namespace landfall::checkpoint

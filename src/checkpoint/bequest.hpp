@@ -14,12 +14,15 @@ namespace landfall::checkpoint {
 /// to ask. Only a process's own answer counts. All else that is known of it just saves questions.
 class Bequest {
  public:
-  /// It begins with the rank `first`. `kernels` has those of the ranks as they were last seen.
-  Bequest(Courier::Trip& trip, Heir& heir, const Images& images, Rank first,
+  /// `kernels` has those of the ranks as they were last seen.
+  Bequest(Courier::Trip& trip, Heir& heir, const Images& images, Rank partner,
           std::vector<std::uint64_t> kernels);
 
-  /// Blocks. False if some image has found no taker, and a process that may stay was out of reach.
+  /// Blocks. False if some image lacks a holder because a process that may stay had no room or was
+  /// out of reach.
   bool run();
+  /// Whether some image has no holder at all.
+  [[nodiscard]] bool has_last_copies() const;
 
  private:
   using Process = Courier::Trip::Process;
@@ -30,8 +33,9 @@ class Bequest {
     wire::Member member;
     std::uint64_t kernel;
     State state = State::unasked;
+    bool has_taken_bytes = false;
     Clock::duration asked_at{};
-    Clock::duration round_trip{};  ///< Of its greeting.
+    Clock::duration round_trip{};  ///< Of its quickest answer.
     std::size_t question_bytes = 16 << 10;
     Seat seat = 0;                     ///< In `hosts_`.
     std::vector<std::uint64_t> has{};  ///< How many bytes of each image, once it is willing.
@@ -47,20 +51,23 @@ class Bequest {
   void find_candidates();
   [[nodiscard]] const Process* process_of(const Candidate& candidate) const;
   [[nodiscard]] std::size_t count(Candidate::State state) const;
-  [[nodiscard]] bool has_last_copies() const;
   void rule_out_leavers();
   void rule_out(Candidate& candidate);
   void give_up_on_the_silent();
+  [[nodiscard]] bool is_time_up() const;
   bool are_apart(const Candidate& one, const Candidate& other);
   bool is_safe(Item& item);
   void greet(std::size_t most_at_once);
+  void greet(Candidate& candidate);
   bool keep_sending();
-  bool send_next_pieces(Candidate& candidate);
-  void ask(Candidate& candidate, std::string question, std::vector<std::size_t> items);
+  bool send_next_pieces(Candidate& candidate, bool only_last_copies);
+  void ask(Candidate& candidate, Candidate::State state, std::string question,
+           std::vector<std::size_t> items);
+  void take_answer(Candidate& candidate, std::span<const std::size_t> items, std::string answer);
 
   Courier::Trip& trip_;
   Heir& heir_;  ///< It collects who is leaving.
-  Rank first_;
+  Rank partner_;
   std::vector<std::uint64_t> kernels_;
   std::vector<Item> items_;
   std::deque<Candidate> candidates_;

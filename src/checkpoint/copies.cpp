@@ -85,7 +85,6 @@ std::uint64_t Copies::take(const Piece& piece, std::span<const std::byte> bytes)
   if (images_.contains(piece.name)) return piece.image_bytes;
   auto found = unfinished_.find(piece.name);
   if (found == unfinished_.end()) {
-    if (bytes.empty()) return 0;
     // Unlike `new`, this does not have the control thread wait for memory.
     void* data = nullptr;
     if (piece.offset > 0 || piece.image_bytes > room_bytes_ ||

@@ -44,7 +44,8 @@ class Copies {
   /// The same for a process that has no view yet.
   void measure_room();
   /// Returns how many of the image's first bytes this process now has, or `refused` if it has no
-  /// room. The pieces of one image may come from several processes, and it takes room only once.
+  /// room. The pieces of one image may come from several processes, and the first takes all its
+  /// room.
   std::uint64_t take(const Piece& piece, std::span<const std::byte> bytes);
   [[nodiscard]] Images images() const;
   [[nodiscard]] Images images_of(const Label& label) const;

@@ -199,14 +199,14 @@ void Courier::Trip::take_outcome(Tag tag, bool was_enclosed, bootstrap::Outcome&
   if (outcome.is(Verdict::running)) return settle(tag, std::move(outcome.message.report));
   const bool is_joining = outcome.is(Verdict::joining) &&
                           outcome.message.greeting.sender.life == question.to.member.life;
-  const bool may_answer =
-      outcome.result == bootstrap::Result::answered
-          ? outcome.is(Verdict::accepted) || outcome.is(Verdict::not_yet) || is_joining
-          : outcome.refusals.empty();
+  // A refused call proves nothing, since a firewall refuses too.
+  const bool may_answer = outcome.result != bootstrap::Result::answered ||
+                          outcome.is(Verdict::accepted) || outcome.is(Verdict::not_yet) ||
+                          is_joining;
   if (!may_answer) return settle(tag, "");
   if (was_enclosed && outcome.is(Verdict::accepted)) question.enclose_at = age_ + timeout() / 3;
   question.call_at = age_ + question.pause;
-  question.pause = std::min<Clock::duration>(2 * question.pause + 1ms, 100ms);
+  question.pause = std::min<Clock::duration>(2 * question.pause + 1ms, 250ms);
 }
 
 void Courier::Trip::settle(Tag tag, std::optional<std::string> answer) {

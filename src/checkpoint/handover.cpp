@@ -71,21 +71,24 @@ void Handover::leave() try {
   // Out of memory, this process goes as if it had crashed.
 }
 
-void Handover::pass_on_if_leaving(const Label& label) {
+bool Handover::pass_on_if_leaving(const Label& label) {
   const std::scoped_lock lock(mutex_);
-  if (is_leaving_) hand_over(copies_->images_of(label));
+  return !is_leaving_ || hand_over(copies_->images_of(label));
 }
 
-void Handover::hand_over(const Images& images) {
+bool Handover::hand_over(const Images& images) {
   // Other members may be waiting to hear that this one leaves too.
-  if (images.empty() && members_.empty()) return;
+  if (images.empty() && members_.empty()) return true;
   Courier::Trip trip(courier_, members_);
-  if (!Bequest(trip, heir_, images, partner_, kernels_).run()) {
+  Bequest bequest(trip, heir_, images, partner_, kernels_);
+  const bool is_done = bequest.run();
+  if (!is_done && bequest.has_last_copies()) {
     detail::log_warning(node_,
                         "this rank is leaving before `finish`, and has reached no other that takes "
                         "its copies of the checkpoint");
   }
   trip.await_own_answers();
+  return is_done;
 }
 
 }  // namespace landfall::checkpoint

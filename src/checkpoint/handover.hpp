@@ -30,12 +30,12 @@ class Handover : public std::enable_shared_from_this<Handover> {
   // These block until the images have been handed over, and need no worker. Any thread but the
   // control thread may call them, any number of times.
   void leave();
-  /// Comes before the members count on this one's images of that checkpoint.
-  void pass_on_if_leaving(const Label& label);
+  /// Comes before the members count on this one's images of that checkpoint. False if they may not.
+  bool pass_on_if_leaving(const Label& label);
 
  private:
   Courier::Answerer answerer();
-  void hand_over(const Images& images);
+  bool hand_over(const Images& images);
 
   Channel node_;
   std::shared_ptr<Copies> copies_ = std::make_shared<Copies>();

@@ -50,8 +50,8 @@ void Heir::answer(Rank source, std::span<const std::byte> question, Reply reply)
   const auto [ask, sender] = wire::load<Heading>(question);
   const std::scoped_lock lock(mutex_);
   leavers_[source] = std::max(leavers_[source], sender);
-  if (ask == Ask::take)
-    return reply(is_taking_ ? take(question.subspan(sizeof(Heading))) : list_of_leavers());
+  if (ask == Ask::take || ask == Ask::look)
+    return reply(is_taking_ ? take(ask, question.subspan(sizeof(Heading))) : list_of_leavers());
 
   waiting_.erase(source);
   const bool do_all_leave = std::ranges::all_of(
@@ -66,14 +66,15 @@ void Heir::answer(Rank source, std::span<const std::byte> question, Reply reply)
   for (auto& [rank, held] : std::exchange(waiting_, {})) held(marks);
 }
 
-std::string Heir::take(std::span<const std::byte> pieces) {
+std::string Heir::take(Ask ask, std::span<const std::byte> pieces) {
   std::string answer;
   append(answer, kernel_);
   while (pieces.size() >= sizeof(Piece)) {
     const auto piece = wire::load<Piece>(pieces);
     pieces = pieces.subspan(sizeof(Piece));
     if (piece.size > pieces.size()) break;
-    const std::uint64_t has = copies_->take(piece, pieces.first(piece.size));
+    std::uint64_t has = copies_->find(piece.name).size();
+    if (ask == Ask::take) has = copies_->take(piece, pieces.first(piece.size));
     pieces = pieces.subspan(piece.size);
     append(answer, has);
     if (has == Copies::refused && piece.offset == 0 && !std::exchange(has_warned_, true)) {

@@ -24,6 +24,8 @@ class Heir {
     /// Any number of `Piece`s follow, each with its bytes. The answer has this host's kernel, and
     /// then what `Copies::take` says of each piece. A process that is leaving answers as above.
     take,
+    /// The same, but it takes nothing, and says 0 unless it has the whole image.
+    look,
   };
   /// One more than the generation of a process that is leaving, or 0.
   using Mark = std::uint32_t;
@@ -46,7 +48,7 @@ class Heir {
 
  private:
   [[nodiscard]] std::string list_of_leavers() const;
-  std::string take(std::span<const std::byte> pieces);
+  std::string take(Ask ask, std::span<const std::byte> pieces);
 
   Channel node_;
   std::shared_ptr<Copies> copies_;

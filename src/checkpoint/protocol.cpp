@@ -119,7 +119,8 @@ std::vector<RestoredBlock> Protocol::locate_and_read(const std::vector<PartId>& 
 
 std::vector<RestoredBlock> Protocol::read(const std::vector<PartId>& parts) {
   if (last_.sequence == 0) return {};
-  if (!folder_) spread(last_, parts);
+  if (!folder_)
+    copies_->spread(*group_, last_, parts, [this] { handover_->pass_on_if_leaving(last_); });
   std::vector<RestoredBlock> blocks;
   group_->together([&] {
     if (const auto beyond = std::ranges::lower_bound(parts, last_.parts); beyond != parts.end()) {
@@ -138,10 +139,6 @@ std::vector<RestoredBlock> Protocol::read(const std::vector<PartId>& parts) {
     }
   });
   return blocks;
-}
-
-void Protocol::spread(const Label& label, std::span<const PartId> wanted) {
-  copies_->spread(*group_, label, wanted, [&] { handover_->pass_on_if_leaving(label); });
 }
 
 /// A program that has never seen a part cannot have meant to give it up.
@@ -192,7 +189,11 @@ void Protocol::save_in_memory(const Plan& plan) {
                               [this] { waiter_.require_view(); }));
     }
   });
-  spread(plan.label, {});
+  copies_->spread(*group_, plan.label, {}, [&] {
+    if (handover_->pass_on_if_leaving(plan.label)) return;
+    fail(ErrorCode::bad_checkpoint,
+         "it is leaving, and those that stay have no room for its copies or are out of reach");
+  });
   written_ = plan.label;
   commit_written();
 }

@@ -42,7 +42,6 @@ class Protocol {
   void locate();
   std::vector<RestoredBlock> locate_and_read(const std::vector<PartId>& parts);
   std::vector<RestoredBlock> read(const std::vector<PartId>& parts);
-  void spread(const Label& label, std::span<const PartId> wanted);
   void require_empty(std::vector<PartId> dropped);
   void save_in_folder(Plan plan);
   void save_in_memory(const Plan& plan);
