@@ -16,9 +16,10 @@ wait too. Members learn that of each other in their rounds, and of outsiders fro
 | Leave every transfer that lacks its other half | A wrong answer if the peer is outside the barrier |
 | Always wait for outsiders (not built) | Would hang the first program, if the sender is an outsider that waits in MPI |
 | StarPU's rule alone, with no rounds (not built) | A rank with only receives would not wait for them, as it did in 0.4 |
+| Count a send as new only while it is pending | We guessed that a round trip outlasts the waking of StarPU's thread. On crowded cores, 67 of 1,200 waits after a swap left the receive pending, against 1 on Debian's build |
 | StarPU's rule for outsiders, and rounds among members | Shipped |
 
 A send counts as new for 0.1 s, since a thread may lose its core between the send and the barrier. That leaves one difference.
-If a barrier follows a still pending send within that time, and an outsider posts its half only after an MPI call that waits for
+If a barrier follows a send within that time, with no wait of StarPU's for it, and an outsider posts its half only after an MPI call that waits for
 the barrier's end, ours hangs. StarPU's hangs only if its thread has not woken by then. A shorter time would trade that hang for
 a wrong answer.

@@ -10,13 +10,28 @@
 #include "names.hpp"
 
 namespace landfall::starpu_mpi {
+namespace {
 
-// An invitation is the members, followed by the barrier's name.
+/// An invitation is the members in ascending order, followed by the barrier's name.
+std::vector<std::uint64_t> words_of(const Message& invitation, const Channel& channel) {
+  const std::span<const std::byte> bytes = invitation.bytes();
+  std::vector<std::uint64_t> words(bytes.size() / sizeof(std::uint64_t));
+  if (!words.empty() && bytes.size() % sizeof(std::uint64_t) == 0) {
+    std::memcpy(words.data(), bytes.data(), bytes.size());
+    const auto members = std::span(words).first(words.size() - 1);
+    if (std::ranges::adjacent_find(members, std::greater_equal{}) == members.end() &&
+        std::ranges::binary_search(members, channel.rank()) && members.back() < channel.size())
+      return words;
+  }
+  fail("rank {} sent a malformed invitation to a barrier", invitation.source());
+}
+
+}  // namespace
+
 void Barriers::serve(const Channel& invitations) {
   invitations_ = invitations;
   invitations.subscribe(0, {}, [this](Message invitation) {
-    std::vector<std::uint64_t> words(invitation.bytes().size() / sizeof(std::uint64_t));
-    std::memcpy(words.data(), invitation.bytes().data(), invitation.bytes().size());
+    const std::vector<std::uint64_t> words = words_of(invitation, *invitations_);
     const BarrierName name{words.back()};
     if (!claim_mpi_barrier(name)) return;
     const auto stand_in = [this, name, members = std::vector<int>(words.begin(), words.end() - 1)] {

@@ -16,6 +16,9 @@ inline constexpr ChannelId invitations_channel = 2;
 inline ChannelId parking_channel(std::uint64_t hash) {
   return 8 * static_cast<ChannelId>(1 + hash % (1U << 28));
 }
+inline bool is_parking_channel(ChannelId channel) {
+  return channel == parking_channel(channel / 8 - 1);
+}
 /// Sends that may finish only once their receives are ready park on a channel that is higher by
 /// this, so that they hold up no others. An offer's header is the channel that it would park on.
 inline constexpr ChannelId synchronous = 1;

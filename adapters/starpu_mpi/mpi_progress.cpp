@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 std::mutex inside_mpi;  // So that no wait ends meanwhile.
 std::atomic<int> waits{0};
+std::atomic<std::chrono::steady_clock::time_point> last_wait_for_a_send{};
 
 void probe() {
   constexpr int steps = 32;            // Each moves only a piece of a large message.
@@ -38,17 +39,23 @@ bool threads_may_share_mpi() {
 }
 
 // A worker's wait says nothing about the thread that calls MPI.
-ProgramWaits::ProgramWaits() : is_counted_(starpu_worker_get_id() < 0) {
+ProgramWaits::ProgramWaits(bool may_await_a_send)
+    : is_counted_(starpu_worker_get_id() < 0), may_await_a_send_(may_await_a_send) {
   if (is_counted_) ++waits;
 }
 
 ProgramWaits::~ProgramWaits() {
   if (!is_counted_) return;
+  if (may_await_a_send_) last_wait_for_a_send = std::chrono::steady_clock::now();
   const std::lock_guard lock(inside_mpi);
   --waits;
 }
 
 bool ProgramWaits::anywhere() { return waits > 0; }
+
+bool ProgramWaits::for_a_send_since(std::chrono::steady_clock::time_point time) {
+  return last_wait_for_a_send.load() > time;
+}
 
 MpiProgress::MpiProgress(Transfers& transfers, std::function<bool()> is_needed)
     : transfers_(transfers), is_needed_(std::move(is_needed)) {}
@@ -90,7 +97,11 @@ std::future<void> MpiProgress::enter() {
     return LANDFALL_REPLACED(function) arguments;         \
   }
 
-WAITS_IN(int, starpu_task_wait_for_all, (), ())
+extern "C" int starpu_task_wait_for_all() {
+  const landfall::starpu_mpi::ProgramWaits waits(/*may_await_a_send=*/false);
+  return LANDFALL_REPLACED(starpu_task_wait_for_all)();
+}
+
 WAITS_IN(int, starpu_task_wait_for_n_submitted, (unsigned n), (n))
 WAITS_IN(int, starpu_task_wait, (starpu_task * task), (task))
 WAITS_IN(int, starpu_tag_wait, (starpu_tag_t id), (id))

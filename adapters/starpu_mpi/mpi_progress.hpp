@@ -18,15 +18,18 @@ bool threads_may_share_mpi();
 /// While it lives, its thread is in a wait, and makes no call of MPI.
 class ProgramWaits {
  public:
-  ProgramWaits();
+  explicit ProgramWaits(bool may_await_a_send = true);
   ProgramWaits(const ProgramWaits&) = delete;
   ProgramWaits& operator=(const ProgramWaits&) = delete;
   ~ProgramWaits();
 
   static bool anywhere();
+  /// Whether a wait has ended since then that may have been for a send.
+  static bool for_a_send_since(std::chrono::steady_clock::time_point time);
 
  private:
   bool is_counted_;
+  bool may_await_a_send_;
 };
 
 /// Enters MPI now and then, once transfers or barriers have been pending for a while. Unless

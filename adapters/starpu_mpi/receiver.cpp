@@ -141,6 +141,9 @@ void Receiver::check_has_not_left(Rank peer) const {
 
 void Receiver::handle_offer(Offer offer) {
   const ChannelId parking = offer.header() & ~synchronous;
+  if (!is_parking_channel(parking))
+    fail("rank {} sent a message whose header {} names no communicator", offer.source(),
+         offer.header());
   const Key key{offer.source(), parking, offer.tag()};
   const std::lock_guard lock(mutex_);
   const bool is_synchronous = (offer.header() & synchronous) != 0;

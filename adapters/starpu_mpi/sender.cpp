@@ -1,6 +1,7 @@
 #include "sender.hpp"
 
 #include "landfall/adapters/detail/starpu_layout.hpp"
+#include "mpi_progress.hpp"
 
 namespace landfall::starpu_mpi {
 
@@ -24,7 +25,9 @@ void Sender::send(Request request, std::int32_t priority, bool is_synchronous) {
 bool Sender::has_just_begun() const {
   // StarPU needs only microseconds, but a thread may lose its core between two calls.
   constexpr std::chrono::milliseconds a_moment(100);
-  return ready_ > 0 && std::chrono::steady_clock::now() - last_ready_at_.load() < a_moment;
+  const auto last = last_ready_at_.load();
+  if (ready_ == 0 && ProgramWaits::for_a_send_since(last)) return false;
+  return std::chrono::steady_clock::now() - last < a_moment;
 }
 
 void Sender::handle_ready(std::unique_ptr<Send> send) {

@@ -7,7 +7,7 @@ Receives had the same bug, and so had transfers with a member that met the barri
 
 **Fix.** [StarPU's own rule](../starpu-barriers.md): a barrier that finds new work waits for all transfers.
 
-**Test.** `StarPuMpi.barrier_waits_for_an_outsider`, `StarPuMpi.barrier_waits_for_a_member_in_mpi` and
+**Test.** `StarPuMpi.barrier_after_a_quick_send`, `StarPuMpi.barrier_waits_for_an_outsider`, `StarPuMpi.barrier_waits_for_a_member_in_mpi` and
 `solvers/rows_wait_leaves_synchronous_send`. `StarPuMpi.outsider_waits_for_the_barrier` guards what worked before.
 
-**Cost.** Each send reads the clock once.
+**Cost.** Each send and each wait reads the clock once.

@@ -1,6 +1,9 @@
 # Each NAME_fuzzer.cpp is a libFuzzer program under `cmake --preset fuzz`. Other builds only
 # compile it, so that it cannot rot.
 file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cpp)
+if(NOT TARGET landfall-starpu-mpi)
+  list(FILTER sources EXCLUDE REGEX starpu_mpi_fuzzer)
+endif()
 add_custom_target(fuzzers)
 foreach(source IN LISTS sources)
   cmake_path(GET source STEM name)
@@ -35,3 +38,19 @@ foreach(name collectives_fuzzer saving_fuzzer)
   target_link_options(${name} PRIVATE LINKER:--wrap=${inner_send})
   target_link_libraries(${name} PRIVATE landfall_test_support)
 endforeach()
+
+if(TARGET starpu_mpi_fuzzer)
+  find_package(MPI REQUIRED COMPONENTS C)
+  target_include_directories(starpu_mpi_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/adapters/include)
+  target_compile_definitions(starpu_mpi_fuzzer PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+  target_link_libraries(starpu_mpi_fuzzer PRIVATE
+    landfall_test_support PkgConfig::starpu_mpi MPI::MPI_C)
+  if(LANDFALL_SANITIZE MATCHES "fuzzer-no-link")
+    set(parts barriers datatypes deadlocks mpi_progress receiver sender transfers)
+    list(TRANSFORM parts REPLACE ".+" "${PROJECT_SOURCE_DIR}/adapters/starpu_mpi/\\0.cpp")
+    target_sources(starpu_mpi_fuzzer PRIVATE ${parts})
+    target_link_options(starpu_mpi_fuzzer PRIVATE LINKER:--wrap=_Exit
+      LINKER:--defsym=counters_begin=__start___sancov_cntrs
+      LINKER:--defsym=counters_end=__stop___sancov_cntrs)
+  endif()
+endif()

@@ -59,6 +59,38 @@ void outsider_waits_for_the_barrier() {
   expect(data.holds_only(0), "the message has arrived");
 }
 
+/// Rank 0's send has ended by the time of its barrier, which must still wait for the late receive.
+void barrier_after_a_quick_send() {
+  for (int is_shown = 0; is_shown == 0; MPI_Bcast(&is_shown, 1, MPI_INT, 0, MPI_COMM_WORLD)) {
+    const Vector out(1, 0);
+    const Vector in(1, 0);
+    if (rank == 1) {
+      usleep(200'000);
+      send(out, 1);
+      continue;
+    }
+    completed = 0;
+    starpu_mpi_irecv_detached(in.handle, peer, 1, MPI_COMM_WORLD, count, nullptr);
+    const auto start = std::chrono::steady_clock::now();
+    starpu_mpi_isend_detached(out.handle, MPI_PROC_NULL, 1, MPI_COMM_WORLD, count, nullptr);
+    while (completed == 0) usleep(10);
+    is_shown = std::chrono::steady_clock::now() - start < 20ms ? 1 : 0;
+    starpu_mpi_wait_for_all(MPI_COMM_SELF);
+    expect(is_shown == 0 || completed == 2, "the receive has ended");
+  }
+}
+
+/// A send that the program has waited for is no new work, so the barrier leaves the receive.
+void barrier_after_a_blocking_send() {
+  const Vector late(1, rank);
+  if (rank == 0) starpu_mpi_irecv_detached(late.handle, peer, 2, MPI_COMM_WORLD, nullptr, nullptr);
+  swap_ranks();
+  starpu_mpi_barrier(MPI_COMM_SELF);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == 1) send(late, 2);
+  expect(late.holds_only(1), "the message has arrived");
+}
+
 void request_holds_its_handle() {
   const Vector data(1, rank);
   starpu_mpi_req request = nullptr;
@@ -88,6 +120,8 @@ Cases wait_cases() {
   return {{"barrier_waits_for_an_outsider", [] { swap_with_a_slow_rank(MPI_COMM_SELF); }},
           {"barrier_waits_for_a_member_in_mpi", [] { swap_with_a_slow_rank(MPI_COMM_WORLD); }},
           {"outsider_waits_for_the_barrier", outsider_waits_for_the_barrier},
+          {"barrier_after_a_quick_send", barrier_after_a_quick_send},
+          {"barrier_after_a_blocking_send", barrier_after_a_blocking_send},
           {"request_holds_its_handle", request_holds_its_handle},
           {"forgotten_first_receive", [] { receive_only(2); }},
           {"forgotten_last_receive", [] { receive_only(1); }},
