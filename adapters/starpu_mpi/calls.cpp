@@ -267,6 +267,7 @@ int starpu_mpi_wait(starpu_mpi_req* req, MPI_Status* status) {
     const ProgramWaits waits;
     pending->done.wait();
   }
+  if (runtime != nullptr) runtime->transfers().note_handed_over();
   release(pending->held);
   if (status != MPI_STATUS_IGNORE) {
     *status = {};
@@ -287,10 +288,10 @@ int starpu_mpi_test(starpu_mpi_req* req, int* flag, MPI_Status* status) {
 /// In StarPU 1.3 it waits for work first, and `starpu_mpi_wait_for_all` calls it.
 int starpu_mpi_barrier(MPI_Comm comm) {
   if (runtime == nullptr) return MPI_Barrier(comm);  // StarPU's own start and shutdown call it.
-  const bool finds_work =
-      runtime->transfers().counts().unready > 0 || runtime->sender().has_just_begun();
+  const bool finds_work = runtime->transfers().has_new_work();
   const std::vector<int> members = runtime->communicators().members_of(comm);
   const bool needs_mpi = runtime->barriers().meet(members, name_the_next_barrier(comm), finds_work);
+  runtime->transfers().note_handed_over();
   return needs_mpi || !is_just(comm, members) ? enter_the_named_barrier(comm) : 0;
 }
 

@@ -57,6 +57,7 @@ struct Receiver::Arrival {
   std::uint64_t charge = 0;
   bool has_bytes = false;
 
+  [[nodiscard]] Stream stream() const { return {std::get<0>(key), std::get<1>(key)}; }
   [[nodiscard]] Key parked_key() const {
     const auto [peer, parking, tag] = key;
     return {peer, parking + (is_synchronous ? synchronous : 0), tag};
@@ -91,12 +92,12 @@ void Receiver::handle_left(Rank peer) {
 }
 
 // StarPU-MPI reads a communicator only while a receive waits, and fails if it has read a message in
-// vain. A program that leaves only the last ones succeeds there.
+// vain. A program that leaves only a sender's last ones succeeds there.
 void Receiver::report_leftovers(bool may_fail) {
   const std::lock_guard lock(mutex_);
   if (early_.empty()) return;
   const auto passed = std::ranges::find_if(early_, [&](const auto& early) {
-    return early.second->number < newest_matched_[std::get<1>(early.first)];
+    return early.second->number < newest_matched_[early.second->stream()];
   });
   const auto [peer, parking, tag] = (passed != early_.end() ? passed : early_.begin())->first;
   const std::string text = fmt::format(
@@ -190,7 +191,7 @@ void Receiver::handle_ready(Request request) {
 void Receiver::add_matched(const ArrivalRef& arrival) {
   matched_.emplace(arrival->key, arrival);
   if (early_.empty()) return newest_matched_.clear();
-  std::uint64_t& newest = newest_matched_[std::get<1>(arrival->key)];
+  std::uint64_t& newest = newest_matched_[arrival->stream()];
   newest = std::max(newest, arrival->number);
 }
 

@@ -35,6 +35,7 @@ class Receiver {
   struct Arrival;
   using ArrivalRef = std::shared_ptr<Arrival>;
   using Key = std::tuple<Rank, ChannelId, Tag>;
+  using Stream = std::pair<Rank, ChannelId>;  ///< MPI keeps the order only within one.
 
   void handle_offer(Offer offer);
   void handle_ready(Request request);
@@ -63,8 +64,8 @@ class Receiver {
       matched_;  ///< Those that wait for bytes, perhaps an earlier one's.
   /// The oldest parked one of each key, unless it is synchronous, by size and number.
   std::map<std::pair<std::uint64_t, std::uint64_t>, ArrivalRef> awaiting_budget_;
-  /// For each communicator, the highest number that has found a receive while others were early.
-  std::map<ChannelId, std::uint64_t> newest_matched_;
+  /// For each stream, the highest number that has found a receive while others were early.
+  std::map<Stream, std::uint64_t> newest_matched_;
   std::set<Rank> left_;
   std::uint64_t arrivals_ = 0;
   std::uint64_t charged_bytes_ = 0;

@@ -1,7 +1,6 @@
 #include "sender.hpp"
 
 #include "landfall/adapters/detail/starpu_layout.hpp"
-#include "mpi_progress.hpp"
 
 namespace landfall::starpu_mpi {
 
@@ -15,19 +14,8 @@ void Sender::start(const Channel& offers) {
 void Sender::send(Request request, std::int32_t priority, bool is_synchronous) {
   starpu_data_handle_t handle = request.handle;
   auto send = std::make_unique<Send>(Send{std::move(request), priority, is_synchronous});
-  transfers_.begin(handle, STARPU_R, true, [this, send = std::move(send)]() mutable {
-    last_ready_at_ = std::chrono::steady_clock::now();
-    ++ready_;
-    handle_ready(std::move(send));
-  });
-}
-
-bool Sender::has_just_begun() const {
-  // StarPU needs only microseconds, but a thread may lose its core between two calls.
-  constexpr std::chrono::milliseconds a_moment(100);
-  const auto last = last_ready_at_.load();
-  if (ready_ == 0 && ProgramWaits::for_a_send_since(last)) return false;
-  return std::chrono::steady_clock::now() - last < a_moment;
+  transfers_.begin(handle, STARPU_R, true,
+                   [this, send = std::move(send)]() mutable { handle_ready(std::move(send)); });
 }
 
 void Sender::handle_ready(std::unique_ptr<Send> send) {
@@ -73,7 +61,6 @@ void Sender::post(std::unique_ptr<Send> send) {
     transfers_.run_aside([this, send = std::move(send), is_sent = done.ok()]() mutable {
       drop_copy(*send);  // First, since StarPU may shut down once the request has finished.
       if (!is_sent) return park(std::move(send));
-      --ready_;
       transfers_.finish(std::move(send->request.then));
     });
   };

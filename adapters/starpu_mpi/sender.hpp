@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <chrono>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -21,8 +20,6 @@ class Sender {
   /// Call it from the first job of `run_aside`. Earlier sends wait behind that job.
   void start(const Channel& offers);
   void send(Request request, std::int32_t priority, bool is_synchronous);
-  /// Whether StarPU-MPI's own thread might not have handed every ready send to MPI by now.
-  [[nodiscard]] bool has_just_begun() const;
 
  private:
   struct Send {
@@ -49,8 +46,6 @@ class Sender {
   const std::uint64_t budget_bytes_;
   std::optional<Channel> offers_;
   std::atomic<std::size_t> waiting_aside_{1};  ///< `start` counts as one.
-  std::atomic<std::size_t> ready_{0};          ///< The sends that have their handles.
-  std::atomic<std::chrono::steady_clock::time_point> last_ready_at_{};
   std::deque<std::unique_ptr<Send>> awaiting_budget_;
   std::uint64_t packed_bytes_ = 0;
 };

@@ -8,7 +8,11 @@ void Transfers::begin(starpu_data_handle_t handle, starpu_data_access_mode mode,
                       bool keeps_task_order, Function<void()> on_ready) {
   add_pending(1);
   add_unready(1);
-  auto count_as_ready = [this, on_ready = std::move(on_ready)]() mutable {
+  auto count_as_ready = [this, mode, on_ready = std::move(on_ready)]() mutable {
+    if (mode == STARPU_R) {
+      any_has_ended_since_ = false;
+      last_send_at_ = Clock::now();
+    }
     add_unready(-1);
     on_ready();
   };
@@ -18,6 +22,7 @@ void Transfers::begin(starpu_data_handle_t handle, starpu_data_access_mode mode,
 }
 
 void Transfers::finish(Function<void()> then) {
+  any_has_ended_since_ = true;
   then();
   add_pending(-1);
 }
@@ -25,6 +30,15 @@ void Transfers::finish(Function<void()> then) {
 Transfers::Counts Transfers::counts() {
   const std::lock_guard lock(mutex_);
   return counts_;
+}
+
+bool Transfers::has_new_work() {
+  // StarPU needs only microseconds, but a thread may lose its core between two calls.
+  constexpr std::chrono::milliseconds a_moment(100);
+  if (counts().unready > 0) return true;
+  const Clock::time_point sent_at = last_send_at_;
+  if (any_has_ended_since_ && ProgramWaits::for_a_send_since(sent_at)) return false;
+  return Clock::now() - sent_at < a_moment;
 }
 
 std::vector<Rank> Transfers::awaited_peers() { return peers_with_any(resting_by_peer_); }

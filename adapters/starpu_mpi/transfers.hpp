@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <condition_variable>
 #include <map>
@@ -65,6 +66,10 @@ class Transfers {
   void add_pending(int number);
   void add_resting(Rank peer, int number, bool is_over_budget = false);
   Counts counts();
+  /// Whether StarPU-MPI's own thread might not have handed every transfer to MPI by now.
+  bool has_new_work();
+  /// For the end of a call that StarPU-MPI's own thread would have served, after the ready sends.
+  void note_handed_over() { last_send_at_ = Clock::time_point{}; }
   /// Those of the transfers that rest.
   std::vector<Rank> awaited_peers();
   /// Those that have no room for a send.
@@ -92,6 +97,8 @@ class Transfers {
   Counts counts_;
   std::map<Rank, std::int64_t> resting_by_peer_;
   std::map<Rank, std::int64_t> over_budget_by_peer_;
+  std::atomic<Clock::time_point> last_send_at_{};
+  std::atomic<bool> any_has_ended_since_{false};
   ThreadPool aside_{1};
 };
 

@@ -10,4 +10,7 @@ Receives had the same bug, and so had transfers with a member that met the barri
 **Test.** `StarPuMpi.barrier_after_a_quick_send`, `StarPuMpi.barrier_waits_for_an_outsider`, `StarPuMpi.barrier_waits_for_a_member_in_mpi` and
 `solvers/rows_wait_leaves_synchronous_send`. `StarPuMpi.outsider_waits_for_the_barrier` guards what worked before.
 
+**Wrong guesses.** The first fix took a send for new only while any send was pending. That missed a quick send, and hung
+`graphs/barrier_after_an_ended_send_hangs`, where the program had waited for the new one.
+
 **Cost.** Each send and each wait reads the clock once.

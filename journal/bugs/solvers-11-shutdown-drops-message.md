@@ -10,5 +10,6 @@ message that follows the last receive. Such a message is only logged.
 **Test.** `StarPuMpi.forgotten_first_receive`, `StarPuMpi.forgotten_send` and `solvers/shutdown_drops_early_message`.
 
 **Wrong guesses.** Failing over every message would break `StarPuMpi.forgotten_last_receive`, which passes on Debian's build.
+The first fix compared the messages of all senders, which MPI does not order, and failed `graphs/spare_result_fails_the_shutdown`.
 
 **Cost.** One lookup for each receive while other messages are early.

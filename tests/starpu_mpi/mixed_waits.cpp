@@ -65,6 +65,7 @@ void barrier_after_a_quick_send() {
     const Vector out(1, 0);
     const Vector in(1, 0);
     if (rank == 1) {
+      receive(in, 1);
       usleep(200'000);
       send(out, 1);
       continue;
@@ -72,11 +73,12 @@ void barrier_after_a_quick_send() {
     completed = 0;
     starpu_mpi_irecv_detached(in.handle, peer, 1, MPI_COMM_WORLD, count, nullptr);
     const auto start = std::chrono::steady_clock::now();
-    starpu_mpi_isend_detached(out.handle, MPI_PROC_NULL, 1, MPI_COMM_WORLD, count, nullptr);
+    starpu_mpi_isend_detached(out.handle, peer, 1, MPI_COMM_WORLD, count, nullptr);
     while (completed == 0) usleep(10);
-    is_shown = std::chrono::steady_clock::now() - start < 20ms ? 1 : 0;
     starpu_mpi_wait_for_all(MPI_COMM_SELF);
-    expect(is_shown == 0 || completed == 2, "the receive has ended");
+    is_shown = completed == 2 ? 1 : 0;
+    const bool may_have_begun_late = std::chrono::steady_clock::now() - start >= 100ms;
+    expect(is_shown != 0 || may_have_begun_late, "the receive has ended");
   }
 }
 
