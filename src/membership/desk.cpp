@@ -190,9 +190,12 @@ void Desk::take_offer(std::uint64_t index, const Entry& entry, Clock::time_point
   log_.refresh();
   if (index != log_.length()) return;
   if (entry.kind == Entry::Kind::found) {
-    if (std::ranges::any_of(
-            seats_, [this](const auto& each) { return due_abort(each.second).has_value(); }))
-      return;
+    // If ranks have made this keeper sure of another stage, the caller's is over.
+    const auto is_aborted = [this](const auto& each) { return due_abort(each.second).has_value(); };
+    const auto has_run = [](const auto& each) {
+      return each.second.mandate.is_sure() && each.second.mandate.has_pledges();
+    };
+    if (std::ranges::any_of(seats_, is_aborted) && std::ranges::none_of(seats_, has_run)) return;
     const bool is_new = !entry.members.empty() && log_.find(entry.members[0].run) == nullptr;
     if (store(entry) && is_new) seat_for(entry.members[0].run, Origin::founding);
     return;

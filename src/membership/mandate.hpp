@@ -63,6 +63,7 @@ class Mandate {
 
   [[nodiscard]] bool is_sure() const { return is_sure_; }
   [[nodiscard]] bool was_sure() const { return sure_term_ > 0; }
+  [[nodiscard]] bool has_pledges() const { return !pledges_.empty(); }
   /// The keeper's address if no anchor is there, and otherwise zeros.
   [[nodiscard]] const wire::HostAddress& spared_host() const { return spared_host_; }
   /// Whether it is sure, and an anchor still reports to it.

@@ -120,7 +120,7 @@ class Scribe {
 
   /// `last_commit` is empty unless the operator states it.
   void retire(const std::string& list, bool are_dead, const std::string& last_commit) {
-    const membership::Job& newest = log_.jobs().back();
+    const membership::Job& newest = running_stage();
     const std::vector<Rank> listed = parse_ranks(list, newest.size());
     std::vector<Rank> ranks = listed;
     // They are chosen once, so that a replacement which gets in first is not ended in their place.
@@ -128,14 +128,13 @@ class Scribe {
     membership::Roster named = are_dead ? awaited_founders(newest, ranks) : membership::Roster{};
     // The word is then about the founder, and not about a replacement that the keeper hears.
     for (const wire::Member& founder : named) std::erase(ranks, founder.rank);
-    for (const membership::Job& stage : log_.newest_jobs()) {
-      for (const Rank rank : ranks) {
-        if (rank < stage.size()) named.push_back(stage.roster()[rank]);
-      }
+    for (const Rank rank : ranks) named.push_back(newest.roster()[rank]);
+    for (const membership::Job& stage : log_.newest_jobs())
       by_stage.push_back(log_.processes_to_end(membership::Entry::Kind::retire, stage, ranks));
-    }
-    membership::require_a_witness(rpc_, log_, newest, by_stage.back());
-    if (are_dead) tell_the_keeper(membership::Request::declare_dead, named);
+    const membership::Roster going =
+        log_.processes_to_end(membership::Entry::Kind::retire, newest, ranks);
+    membership::require_a_witness(rpc_, log_, newest, going);
+    if (are_dead && last_commit.empty()) tell_the_keeper(membership::Request::declare_dead, named);
     // A keeper that has just started may be about to hear from the ranks.
     const Clock::time_point end =
         Clock::now() + membership::idle_report_period(newest.size()) + patience;
@@ -143,7 +142,7 @@ class Scribe {
       log_.refresh();
       const bool is_vouched_for = last_commit == last_commit_of(newest);
       if (is_vouched_for) tell_the_keeper(membership::Request::excuse, named);
-      if ((is_vouched_for || last_commit.empty()) && try_to_retire(by_stage.back()) &&
+      if ((is_vouched_for || last_commit.empty()) && try_to_retire(going) &&
           (!are_dead || awaited_founders(newest, listed).empty()))
         break;
       if (Clock::now() < end) continue;
@@ -175,6 +174,24 @@ class Scribe {
       if (are_gone) return true;
     }
     return false;
+  }
+
+  /// A leftover process may have given a restarted keeper an earlier stage after the present one.
+  const membership::Job& running_stage() try {
+    const auto stages = log_.newest_jobs();
+    membership::KeeperLine line(job_, secret_);
+    for (auto stage = stages.rbegin(); stages.size() > 1 && stage != stages.rend(); ++stage) {
+      const membership::Job& job = *stage;
+      const wire::Letter answer =
+          line.ask(membership::Request::inquire, 0, {}, relays_(), job.run());
+      const std::size_t silent = answer.enclosed<wire::Member>().size();
+      const bool is_last = stage == stages.rbegin();
+      const std::size_t ended = is_last ? 0 : answer.greeting.target_life;
+      if ((is_last && silent == 0) || 2 * (silent + ended) < job.holders().size()) return job;
+    }
+    return log_.jobs().back();
+  } catch (const membership::KeeperUnreachable&) {
+    return log_.jobs().back();
   }
 
   /// The vacancies after those ranks' founders, if the keeper lacks their word and no other of
