@@ -150,7 +150,10 @@ bool Views::reach(const wire::Member& holder, wire::ViewReport& report) {
 /// Calls would only slow its roll call. But if it has died in `join`, only calls can show that.
 void Views::await_newcomer(const wire::Member& holder) {
   Newcomer& newcomer = newcomers_[holder.rank];
-  if (newcomer.life != holder.life) newcomer = {holder.life, context_.now()};
+  if (std::exchange(newcomer.life, holder.life) != holder.life) {
+    // Each waits for the later ones, and calls from all ranks would only crowd out its own.
+    for (auto& [rank, each] : newcomers_) each.since = context_.now();
+  }
   if (context_.now() - newcomer.since > context_.config.peer_timeout) sessions_.learn(holder);
 }
 
