@@ -10,12 +10,14 @@ if not CONTROL:
     keeper.kill()
     job.keeper()
 rest = ranks[:3]
-together(rest, "view", 2)
+# A second request that came just after the view would be one for the next.
+keys = [rank.post("view") for rank in rest]
+sleep(2)
 ranks[3].kill()
 again = job.rank(3, LANDFALL_RESTARTED=1)
 again.post("view")
 end = time.monotonic() + 22
-views = together(rest, "view", 22)
+views = [rank.result(key, end - time.monotonic()) for rank, key in zip(rest, keys)]
 while not any(view.startswith("ok") for view in views) and time.monotonic() < end - 6:
     views = together(rest, "view", 15)
 if not all_ok(views):
