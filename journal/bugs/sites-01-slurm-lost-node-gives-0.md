@@ -10,6 +10,6 @@ failure.
 counts as a lost host, under the rules of `landfall run`. Without `landfall` on the PATH, any missing mark
 fails the job.
 
-**Test.** sites/slurm_lost_node_gives_0.sh.
+**Test.** sites/slurm_lost_node_gives_0.sh and slurm_without_command_gives_0.sh. gates-02 has later repairs.
 
 **Cost.** One empty file for each task. A task that cannot make it for five minutes fails the job.

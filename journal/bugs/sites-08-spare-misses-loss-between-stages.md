@@ -4,9 +4,8 @@
 
 **Cause.** In a stage that had not begun, a spare claimed only ranks that a spare had taken before.
 
-**Fix.** It also claims one that the last stage has retired, once `peer_timeout` has passed and no process of
-that rank has appeared. A script that dies after its program has closed cannot be told from a slow one, so
-that still takes `landfall retire`.
+**Fix.** It also claims one that `landfall retire --dead` has marked in the job folder. A dead script cannot be told from
+a slow one without that word. A first version went by a wait instead: see gates-03.
 
 **Test.** sites/spare_misses_loss_between_stages.sh.
 

@@ -128,11 +128,8 @@ bool would_be_found(const Options& options, const Job& last, Rank rank) {
          (rank < last.size() && bootstrap::Interfaces().owns(last.roster()[rank].endpoint.address));
 }
 
-/// Whether some process of that rank has begun to join this stage, as far as a job folder shows.
-bool has_appeared(const Options& options, Rank rank) {
-  return uses_folder(options) && !bootstrap::open_job_folder(options, bootstrap::Role::observer)
-                                      ->look_up(rank)
-                                      .endpoints.empty();
+std::string mark_of_death(const Job& stage, Rank rank) {
+  return fmt::format("dead-{}-in-{:016x}", rank, stage.stage());
 }
 
 /// The script of a rank that a spare has taken has ended, so it starts no process in later stages.
@@ -152,11 +149,15 @@ std::optional<Rank> claim_for_stage(const Options& options, const History& log,
   return std::nullopt;
 }
 
-/// Nor does that of a rank which was retired too late for the last stage to need a spare.
-std::optional<Rank> claim_the_retired(const Options& options, const Job& last,
-                                      std::uint64_t stage) {
-  for (Rank rank = 0; rank < std::min(last.size(), options.size); ++rank) {
-    if (last.is_open(rank) && would_be_found(options, last, rank) && !has_appeared(options, rank) &&
+/// Nor does that of a rank whose death came too late for the last stage to need a spare. That takes
+/// the operator's word, since a script may outlive a program that the keeper has retired.
+std::optional<Rank> claim_the_dead(const Options& options, const History& log,
+                                   std::uint64_t stage) {
+  if (log.jobs().empty() || !uses_folder(options)) return std::nullopt;
+  const Job& last = log.jobs().back();
+  const bootstrap::PrivateFolder folder(options.job_dir);
+  for (Rank rank = 0; rank < last.size(); ++rank) {
+    if (last.is_open(rank) && folder.has(mark_of_death(last, rank)) &&
         SpareMarks(options, rank).claim(stage))
       return rank;
   }
@@ -167,6 +168,15 @@ std::optional<Rank> claim_the_retired(const Options& options, const Job& last,
 
 void note_taken_by_spare(const Options& options) { SpareMarks(options, options.rank).note_taken(); }
 
+bool was_taken_by_spare(const Options& options) {
+  return SpareMarks(options, options.rank).was_taken();
+}
+
+void leave_to_spares(const Options& options, const Job& stage, Rank rank) {
+  if (uses_folder(options))
+    bootstrap::PrivateFolder(options.job_dir).write_once(mark_of_death(stage, rank), "");
+}
+
 void exit_unneeded() {
   std::exit(EXIT_SUCCESS);  // NOLINT(concurrency-mt-unsafe): it is what the program would do
 }
@@ -176,7 +186,6 @@ Rank await_vacancy(const Options& options) {
   const std::uint64_t stage = bootstrap::hash_of_stage(options.stage.value_or(""));
   Clock::time_point deadline = Clock::now() + options.join_timeout;
   std::string problem = "its ranks have not all joined";
-  Clock::time_point open_since = Clock::now();
   History log;
   std::optional<KeeperLine> keeper;
   std::optional<EndWatch> end_watch;
@@ -203,12 +212,7 @@ Rank await_vacancy(const Options& options) {
     const Job* const job = log.job_of(stage);
     if (job == nullptr) {
       if (const auto rank = claim_for_stage(options, log, stage)) return *rank;
-      // A retired rank's script may yet go on, or be restarted.
-      if (log.jobs().empty() || !open_rank_of(log.jobs().back())) open_since = Clock::now();
-      if (Clock::now() - open_since > std::min(options.peer_timeout, options.join_timeout / 4) &&
-          !log.jobs().empty()) {
-        if (const auto rank = claim_the_retired(options, log.jobs().back(), stage)) return *rank;
-      }
+      if (const auto rank = claim_the_dead(options, log, stage)) return *rank;
       if (Clock::now() >= deadline) bootstrap::give_up("this spare found no job: {}", problem);
       std::this_thread::sleep_for(look_period);
       continue;

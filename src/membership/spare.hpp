@@ -3,6 +3,7 @@
 #include <exception>
 
 #include "landfall/options.hpp"
+#include "membership/job.hpp"
 
 namespace landfall::membership {
 
@@ -15,6 +16,9 @@ struct VacancyFilled : std::exception {};
 Rank await_vacancy(const Options& options);
 /// For a spare that has joined as `options.rank`.
 void note_taken_by_spare(const Options& options);
+bool was_taken_by_spare(const Options& options);
+/// For a rank that the operator has declared dead, so that a spare starts it in the next stage.
+void leave_to_spares(const Options& options, const Job& stage, Rank rank);
 
 /// Ends a spare or a restarted process whose job has no work for it, so that the program need not
 /// know of such processes.

@@ -108,7 +108,7 @@ TEST(JobStatus, IsZeroOnlyIfEveryFailureWasMadeUpFor) {
       {0, "join, view, done, exit 1 137 left-out"},
       {0, "join, view, done, exit 1 255 host-lost left-out"},
       {255, "join, view, done, exit 1 255 host-lost owes-output left-out"},
-      {0, "join, view, exit 1 255 host-lost owes-output left-out, view, done"},
+      {255, "stage, view, done, stage, view, exit 1 255 host-lost owes-output left-out, view"},
       {0, "join, view, done, exit 1 1 retired left-out"},
       {0, "stage, view, done, exit 1 137 restarted"},
       {255, "stage, view, done, exit 1 255 left-out"},

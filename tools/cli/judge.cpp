@@ -15,6 +15,7 @@ void add_judge_command(CLI::App& app) {
     int status = 0;
     std::string notes;
     std::string step;
+    bool has_seen_all = false;
   };
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& judge = *app.add_subcommand("judge", "What the Slurm recipe asks")->group("");
@@ -30,14 +31,16 @@ void add_judge_command(CLI::App& app) {
   failure->add_option("STATUS", arguments->status)->required();
   failure->add_option("NOTES", arguments->notes);
   failure->callback([arguments] {
-    const auto& [job_dir, task, status, notes, step] = *arguments;
+    const auto& [job_dir, task, status, notes, step, has_seen_all] = *arguments;
     exit_with(launch::record_failure(job_dir, task, status, notes) ? 0 : 3);
   });
 
   CLI::App* const job = add("job", "Exit with the job's status, given that of the step");
   job->add_option("STATUS", arguments->status)->required();
+  job->add_flag("--seen-all", arguments->has_seen_all, "No node was lost");
   job->callback([arguments] {
-    const auto status = launch::status_of_tasks(arguments->job_dir, arguments->status);
+    const auto status =
+        launch::status_of_tasks(arguments->job_dir, arguments->status, arguments->has_seen_all);
     if (!status.reason.empty()) launch::print_whole(stderr, "landfall: " + status.reason + '\n');
     exit_with(status.code);
   });

@@ -17,6 +17,7 @@
 #include "membership/keeper.hpp"
 #include "membership/keeper_line.hpp"
 #include "membership/roll_call.hpp"
+#include "membership/spare.hpp"
 #include "membership/witness.hpp"
 
 namespace landfall::cli {
@@ -151,6 +152,8 @@ class Scribe {
     }
     // A keeper may refuse for an earlier stage whose ranks have all gone, so that is no failure.
     for (const membership::Roster& processes : by_stage) try_to_retire(processes);
+    for (const Rank rank : are_dead ? ranks : std::vector<Rank>{})
+      membership::leave_to_spares(job_, newest, rank);
     tell_the_ranks(newest);
   }
 

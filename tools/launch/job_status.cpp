@@ -45,12 +45,13 @@ bool is_missed_by_a_later_stage(Rank rank, std::size_t stage, const History& log
 /// A restart is an ending of its own, which counts too.
 bool is_made_up_for(const Ending& ending, const History& log) {
   const bool was_restarted = ending.remedy == Remedy::restarted;
+  if (ending.owes_output) return false;
   if (!ending.stage) return was_restarted;
   if (*ending.stage >= log.jobs().size()) return false;  // The log can no longer be read.
   const Job& stage = log.jobs()[*ending.stage];
   if (is_missed_by_a_later_stage(ending.rank, *ending.stage, log)) return false;
   if (went_on_without(ending, stage)) return true;
-  if (stage.is_done()) return !ending.is_own_failure() && !ending.owes_output;
+  if (stage.is_done()) return !ending.is_own_failure();
   if (!was_restarted) return false;
   // Without views, only a script itself knows whether it had finished a stage that it skips.
   return stage.roster()[ending.rank].generation > ending.generation ||

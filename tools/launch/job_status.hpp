@@ -29,7 +29,7 @@ struct Ending {
   Cause cause = Cause::exit;
   Remedy remedy = Remedy::none;
   bootstrap::Notes notes{};
-  /// Its connection has ended, and what it printed before the final commit may not all have come.
+  /// Its connection has ended, and what it printed before a final commit may not all have come.
   bool owes_output = false;
   /// The index in `History::jobs` of the rank's newest stage at the time. Empty before the first.
   std::optional<std::size_t> stage{};

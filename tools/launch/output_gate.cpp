@@ -8,7 +8,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto time_for_both_streams = 1s;
+/// Nobody reads a pipe that stays full for so long.
+constexpr auto time_for_a_reader = 1s;
+/// The remote command holds back a standard output that stays behind the pulses for so long.
+constexpr auto time_for_both_streams = 3s;
+// A healthy host answers soon.
+constexpr auto time_of_quick_looks = 1s;
 constexpr auto look_period = 5ms;
 
 }  // namespace
@@ -27,44 +32,54 @@ Clock::time_point OutputGate::look_after(RankSet& ranks, const std::set<Rank>& l
   lock.unlock();
   if (is_new) {
     asked_at_ = Clock::now();
-    awaited_ = live;
     for (const Rank rank : live) {
-      asked_[rank] = ranks.restarts_of(rank);
+      awaited_.insert_or_assign(rank, Echo{echo_, ranks.restarts_of(rank)});
       ranks.ask_for_echo(rank, echo_);
     }
   }
-  // A process that has failed meanwhile has ended the view, which then commits nothing.
-  std::erase_if(awaited_,
-                [&](Rank rank) { return !live.contains(rank) || !must_wait_for(ranks, rank); });
+  for (auto each = awaited_.begin(); each != awaited_.end();) {
+    auto& [rank, echo] = *each;
+    // A process that has failed meanwhile has ended the view, which then commits nothing.
+    const bool is_missing = live.contains(rank) && echo.is_missing(ranks, rank);
+    const bool is_awaited = is_missing && echo.is_worth_a_wait(ranks, rank);
+    if (is_missing && !is_awaited) owed_.insert_or_assign(rank, echo);
+    each = is_awaited ? std::next(each) : awaited_.erase(each);
+  }
   lock.lock();
   if (awaited_.empty()) granted_ = echo_;
-  return Clock::now() - asked_at_ < time_for_both_streams ? Clock::now() + look_period
-                                                          : Clock::time_point::max();
+  return Clock::now() - asked_at_ < time_of_quick_looks ? Clock::now() + look_period
+                                                        : Clock::time_point::max();
 }
 
-bool OutputGate::is_owed_output(const RankSet& ranks, Rank rank) const try {
-  return has_asked(ranks, rank) && ranks.echoes_of(rank, echo_) < 2 && !ranks.farewell_of(rank);
-} catch (const std::system_error&) {
-  return true;
+bool OutputGate::is_owed_output(const RankSet& ranks, Rank rank) const {
+  const auto owed = owed_.find(rank);
+  return owed != owed_.end() && owed->second.is_missing(ranks, rank);
 }
 
-bool OutputGate::has_asked(const RankSet& ranks, Rank rank) const {
-  const auto asked = asked_.find(rank);
-  return asked != asked_.end() && asked->second == ranks.restarts_of(rank);
-}
-
-/// Only a silence is waited for, since that has a deadline once the host has sent a pulse. Output
-/// that nobody reads has none, nor has a standard output that the remote command holds back.
-bool OutputGate::must_wait_for(const RankSet& ranks, Rank rank) const try {
-  if (!is_owed_output(ranks, rank)) return false;
-  if (Clock::now() - asked_at_ < time_for_both_streams) return true;
-  const auto is_full = [](const LabelledPipe& pipe) {
-    return pipe.seams->level(pipe.path).is_full;
-  };
-  return ranks.echoes_of(rank, echo_) == 0 && !ranks.last_pulse_of(rank).empty() &&
-         std::ranges::none_of(ranks.pipes_of(rank), is_full);
+bool OutputGate::Echo::is_missing(const RankSet& ranks, Rank rank) const try {
+  return restarts == ranks.restarts_of(rank) && ranks.echoes_of(rank, number) < 2 &&
+         !ranks.farewell_of(rank);
 } catch (const std::system_error&) {
   return true;  // This process is short of descriptors for the moment.
+}
+
+/// Output that moves comes to an end, and a silence has a deadline once the host has sent a pulse.
+bool OutputGate::Echo::is_worth_a_wait(const RankSet& ranks, Rank rank) try {
+  const Clock::time_point now = Clock::now();
+  const std::vector<LabelledPipe>& pipes = ranks.pipes_of(rank);
+  for (std::size_t stream = 0; stream < pipes.size(); ++stream) {
+    const Seams::Level level = pipes[stream].seams->level(pipes[stream].path);
+    if (std::exchange(bytes.at(stream), level.written_bytes) != level.written_bytes)
+      grown_at.at(stream) = now;
+    if (level.is_full && now - grown_at.at(stream) > time_for_a_reader) return false;
+  }
+  if (ranks.last_pulse_of(rank).empty())
+    return now - std::ranges::max(grown_at) < time_for_both_streams;
+  const bool have_errors_come =
+      std::ranges::count(pipes[1].farewell->marks(pipes[1].path), Cue::echo_mark(number)) > 0;
+  return !have_errors_come || grown_at[1] - grown_at[0] < time_for_both_streams;
+} catch (const std::system_error&) {
+  return true;
 }
 
 }  // namespace landfall::launch

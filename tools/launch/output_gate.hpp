@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <mutex>
 #include <set>
@@ -25,8 +26,17 @@ class OutputGate {
   [[nodiscard]] bool is_owed_output(const RankSet& ranks, Rank rank) const;
 
  private:
-  [[nodiscard]] bool has_asked(const RankSet& ranks, Rank rank) const;
-  [[nodiscard]] bool must_wait_for(const RankSet& ranks, Rank rank) const;
+  /// An echo that one process of a rank has been asked for.
+  struct Echo {
+    std::size_t number = 0;
+    unsigned restarts = 0;
+    // Of its standard output and error.
+    std::array<std::uint64_t, 2> bytes{};
+    std::array<Clock::time_point, 2> grown_at{Clock::now(), Clock::now()};
+
+    [[nodiscard]] bool is_missing(const RankSet& ranks, Rank rank) const;
+    bool is_worth_a_wait(const RankSet& ranks, Rank rank);
+  };
 
   std::mutex mutex_;
   /// The number of the request of each stage and view. They count from 1.
@@ -36,8 +46,8 @@ class OutputGate {
   // Only the supervisor uses these.
   std::size_t echo_ = 0;  ///< The request for which the hosts were last asked.
   Clock::time_point asked_at_;
-  std::map<Rank, unsigned> asked_;  ///< With the rank's restarts at that time.
-  std::set<Rank> awaited_;
+  std::map<Rank, Echo> awaited_;
+  std::map<Rank, Echo> owed_;  ///< A commit has gone ahead without these.
 };
 
 }  // namespace landfall::launch

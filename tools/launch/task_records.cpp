@@ -4,14 +4,16 @@
 
 #include <algorithm>
 #include <fstream>
-#include <set>
+#include <map>
 #include <thread>
+#include <utility>
 
 #include "bootstrap/directory/full_folder.hpp"
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/environment.hpp"
 #include "bootstrap/text.hpp"
 #include "membership/log.hpp"
+#include "membership/spare.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -69,38 +71,66 @@ void locate_by_life(Ending& ending, const membership::Log& log) {
   }
 }
 
-/// The tasks that have left the mark of a success.
-struct Successes {
-  explicit Successes(const fs::path& job_dir) {
-    for (const fs::directory_entry& entry : fs::directory_iterator(job_dir)) {
+/// The tasks that have left the mark of a success. Any other was lost with its node.
+class Successes {
+ public:
+  explicit Successes(fs::path job_dir) : job_dir_(std::move(job_dir)) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(job_dir_)) {
       const std::string name = entry.path().filename();
       const auto words = bootstrap::split(name, '-');
       if (words.size() != 4 || words[0] != "succeeded") continue;
-      tasks.emplace(words[1]);
-      lives.emplace(words[2]);
-      are_all = words[3] == std::to_string(tasks.size());
+      if (const auto task = bootstrap::parse_number<Rank>(words[1])) lives_[*task] = words[2];
+      tasks_ = bootstrap::parse_number<Rank>(words[3]).value_or(0);
     }
   }
 
-  std::set<std::string> tasks;
-  std::set<std::string> lives;  ///< Of their last processes.
-  bool are_all = false;
+  [[nodiscard]] bool are_all_from(Rank task) const {
+    return tasks_ > 0 &&
+           std::cmp_equal(std::distance(lives_.lower_bound(task), lives_.end()) + task, tasks_);
+  }
+
+  /// Whether every task that has had this rank is among them.
+  [[nodiscard]] bool cover(Rank rank) const { return lives_.contains(rank) && !was_taken(rank); }
+
+  /// Whether the task of a rank's last process is. Its mark names no life if it had no notes.
+  [[nodiscard]] bool include(const wire::Member& last, Rank job_size) const {
+    const std::string life = fmt::format("{:016x}", last.life);
+    if (std::ranges::any_of(lives_, [&](const auto& each) { return each.second == life; }))
+      return true;
+    return was_taken(last.rank) ? are_all_from(job_size)
+                                : cover(last.rank) && lives_.at(last.rank).empty();
+  }
+
+ private:
+  [[nodiscard]] bool was_taken(Rank rank) const {
+    return membership::was_taken_by_spare({.rank = rank, .job_dir = job_dir_});
+  }
+
+  fs::path job_dir_;
+  std::map<Rank, std::string> lives_;  ///< Of each task's last process.
+  Rank tasks_ = 0;
 };
 
-/// Any other task was lost with its node. That matters if it held a rank.
 void add_lost_ranks(const Successes& successes, const membership::Log& log,
                     std::vector<Ending>& endings) {
-  const membership::Job& stage = log.jobs().back();
-  const bool had_more_to_do = stage.is_done() && may_be_part_of_a_script(stage);
-  for (const wire::Member& member : stage.roster()) {
-    if (successes.lives.contains(fmt::format("{:016x}", member.life))) continue;
-    const bool is_missed =
-        had_more_to_do && !stage.workers().empty() && !stage.workers()[member.rank].is_vacancy();
-    endings.push_back({member.rank,
-                       {no_connection},
-                       Ending::Cause::host_lost,
-                       is_missed ? Ending::Remedy::none : Ending::Remedy::left_out});
-    endings.back().locate_in(log);
+  for (std::size_t index = 0; index < log.jobs().size(); ++index) {
+    const membership::Job& stage = log.jobs()[index];
+    const bool is_last = index + 1 == log.jobs().size();
+    const bool had_more_to_do = is_last && stage.is_done() && may_be_part_of_a_script(stage);
+    for (const wire::Member& member : stage.roster()) {
+      // A later stage can begin only if the rank's task has gone on, or the rank was retired.
+      if (member.is_vacancy() ? successes.cover(member.rank)
+                              : !is_last || successes.include(member, stage.size()))
+        continue;
+      const bool is_missed =
+          had_more_to_do && !stage.workers().empty() && !stage.workers()[member.rank].is_vacancy();
+      endings.push_back({.rank = member.rank,
+                         .exit = {no_connection},
+                         .cause = Ending::Cause::host_lost,
+                         .remedy = is_missed ? Ending::Remedy::none : Ending::Remedy::left_out,
+                         .stage = index,
+                         .generation = member.generation});
+    }
   }
 }
 
@@ -118,12 +148,12 @@ bool record_failure(const fs::path& job_dir, Rank task, int status, const std::s
   return !is_beyond_remedy(ending, log);
 }
 
-JobStatus status_of_tasks(const fs::path& job_dir, int step_status) {
+JobStatus status_of_tasks(const fs::path& job_dir, int step_status, bool has_seen_all) {
   membership::Log log(membership::storage_in_folder(job_dir));
   log.refresh();
   if (step_status != 0) return {log.abort() ? static_cast<int>(log.abort()->number) : step_status};
   std::vector<Ending> endings = recorded_failures(job_dir);
-  if (const Successes successes(job_dir); !successes.are_all) {
+  if (const Successes successes(job_dir); !has_seen_all && !successes.are_all_from(0)) {
     if (log.jobs().empty())
       return {no_connection, "a task was lost with its node, so its work may be missing"};
     add_lost_ranks(successes, log, endings);

@@ -16,7 +16,8 @@ bool record_failure(const std::filesystem::path& job_dir, Rank task, int status,
                     const std::string& notes);
 
 /// `step_status` is that of srun, which knows only how each task's last process has ended.
-JobStatus status_of_tasks(const std::filesystem::path& job_dir, int step_status);
+/// If it `has_seen_all` of them end, their marks are not needed.
+JobStatus status_of_tasks(const std::filesystem::path& job_dir, int step_status, bool has_seen_all);
 
 /// Returns once only the tasks of spares and of retired processes can be left, and the spares have
 /// had time to exit.
