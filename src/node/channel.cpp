@@ -3,12 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "bootstrap/notes.hpp"
+#include "landfall/forwarding.hpp"
 #include "landfall/view.hpp"
 #include "node/core.hpp"
 #include "node/exit_turn.hpp"
 #include "node/hold.hpp"
 #include "node/inner_posts.hpp"
 #include "node/unawaited.hpp"
+#include "protocol/base/forwarder.hpp"
 #include "protocol/base/resumer.hpp"
 #include "wire/checksum.hpp"
 
@@ -321,6 +323,17 @@ OperationId Channel::on_offer(TagRange tags, OfferHandler handler, Callback ende
 
 DrainHold Channel::hold_drains() const {
   return DrainHold(std::make_shared<detail::Hold>(core_, protocol::Hold{}));
+}
+
+Callback holding_drains_on_failure(const Channel& channel, Callback callback) {
+  if (!callback) return {};
+  detail::Hold hold(Inside::core_of(channel), {.is_dormant = true});
+  protocol::Hold* const dormant = &hold.in_ledger();
+  auto call = [hold = std::move(hold), callback = std::move(callback)](Completion done) mutable {
+    callback(std::move(done));
+    hold.end({});
+  };
+  return protocol::Forwarder{dormant, std::make_unique<Callback>(std::move(call))};
 }
 
 void Channel::supply_buffer(OperationId send, std::span<const ConstBuffer> pieces) const {

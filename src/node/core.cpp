@@ -19,6 +19,7 @@
 #include "node/unawaited.hpp"
 #include "os/affinity.hpp"
 #include "os/elapsed_clock.hpp"
+#include "protocol/base/forwarder.hpp"
 #include "protocol/base/resumer.hpp"
 #include "protocol/health/socket_shares.hpp"
 #include "scheduling/open_node.hpp"
@@ -278,6 +279,8 @@ void Core::refuse(Callback callback, Completion result, ErrorCode code, std::str
     protocol::Untold held(loop.unheard_failures(), must_be_heard ? cause : nullptr);
     awaited->keep(std::move(held).keep(cause, {{is_send ? 1U : 0U, cause}}));
   }
+  if (protocol::Hold* const hold = protocol::Forwarder::wake_hold_of(callback))
+    command([hold](protocol::Engine& engine) { engine.ledger().open(*hold); });
   protocol::Untold untold(loop.unheard_failures(), cause);
   result.error = {code, std::move(message)};
   result.delivery = Delivery::not_delivered;

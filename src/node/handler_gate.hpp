@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "landfall/call_scope.hpp"
 #include "landfall/peer_event.hpp"
 #include "node/exit_turn.hpp"
 
@@ -25,13 +26,14 @@ class HandlerGate {
   }
 
   /// Delivers an event that was queued for `handler`, unless the gate is shut.
-  void pass(const PeerEvent& event, const PeerEventHandler& handler) {
+  void pass(const PeerEvent& event, const std::shared_ptr<const PeerEventHandler>& handler) {
     std::unique_lock lock(mutex_);
     if (is_shut_) return;
     auto newest = newest_.lock();
+    if (!newest) newest = handler;
     const auto place = inside_.insert(inside_.end(), std::this_thread::get_id());
     lock.unlock();
-    (newest ? *newest : handler)(event);
+    CallScope::call(newest, [&] { (*newest)(event); });
     newest.reset();  // Its destructor may destroy the node, which shuts this gate.
     lock.lock();
     inside_.erase(place);

@@ -55,7 +55,7 @@ void Node::on_peer_event(PeerEventHandler handler) const {
     auto inner = std::make_shared<const PeerEventHandler>(std::move(handler));
     core_->handler_gate->prefer(inner);
     handler = [gate = core_->handler_gate, inner = std::move(inner)](const PeerEvent& event) {
-      detail::with_one_exit([&] { gate->pass(event, *inner); });
+      detail::with_one_exit([&] { gate->pass(event, inner); });
     };
   }
   core_->command([handler = std::move(handler)](Engine& engine) mutable {

@@ -57,6 +57,11 @@ void OrderedQueue::confine_workers(std::span<const unsigned> cores) {
   strand_->confine_workers(cores);
 }
 
+std::shared_ptr<ReadyQueue> OrderedQueue::state_behind(const Job* job) {
+  const auto* const strand = dynamic_cast<const Strand*>(job);
+  return strand != nullptr ? std::const_pointer_cast<Strand>(strand->shared_from_this()) : nullptr;
+}
+
 std::shared_ptr<ReadyQueue> OrderedQueue::shared_state() { return strand_; }
 
 }  // namespace landfall

@@ -251,6 +251,39 @@ TEST_P(OneTbbFailedSend, IsHeardByAnyNodeOfAGraphThatGoesOn) {
   EXPECT_EQ(seen, ErrorCode::too_large);
 }
 
+TEST_P(OneTbbFailedSend, IsHeardBehindAnIndexer) {
+  using Indexer = tbb::flow::indexer_node<Completion>;
+  ErrorCode seen = ErrorCode::ok;
+  Indexer indexer(graph);
+  tbb::flow::function_node<Indexer::output_type> read(
+      graph, tbb::flow::serial,
+      [&](const Indexer::output_type& done) { seen = done.cast_to<Completion>().error.code; });
+  make_edge(indexer, read);
+  post_with({&tbb::flow::input_port<0>(indexer)});
+  EXPECT_EQ(fail_the_send(), ErrorCode::ok);
+  EXPECT_EQ(seen, ErrorCode::too_large);
+}
+
+TEST_F(OneTbb, AFailedSendThatOutlivesItsGraphGoesToADrainOnlyAfterACancel) {
+  for (const bool cancels : {false, true}) {
+    Completion stored;
+    {
+      tbb::flow::graph graph;
+      onetbb::SendNode send(graph, channel);
+      tbb::flow::queue_node<Completion> buffer(graph);
+      make_edge(send, buffer);
+      send.try_put({channel.rank(), 0, outbox[0]});
+      channel.receive(channel.rank(), 0, {}, [](const Completion&) {});
+      graph.wait_for_all();
+      ASSERT_TRUE(buffer.try_get(stored));
+      if (cancels) graph.cancel();
+      graph.reset();
+    }
+    EXPECT_EQ(std::exchange(stored, {}).error.code, ErrorCode::too_large);
+    EXPECT_EQ(block_on([](Callback done) { node->drain(std::move(done)); }).ok(), !cancels);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(PlainPutInto, OneTbbFailedSend, testing::Bool());
 
 TEST_F(OneTbb, EveryThreadMayBeInBlockOnInsideACallbackAndNoOtherStartsMeanwhile) {

@@ -549,6 +549,19 @@ TEST_F(OpenMp, AClosureWithoutTasksEndsBeforeTheNextOrderedCallback) {
   queue->run(start, 3);
 }
 
+TEST_F(OpenMp, ALeftTaskRunsWhileTheOnlyWorkerWaitsInALaterCallback) {
+  if (!openmp::detail::tasks_use_closures) GTEST_SKIP() << "only libgomp's can be taken over";
+  const Work answer = [&] { channel.send(channel.rank(), 0, {}, {}); };
+  const auto start = [&](const Finish& finish) {
+    make_a_task(answer);
+    submit(*queue, [&, finish] {
+      finish(block_on(
+          [&](Callback done) { channel.receive(channel.rank(), 0, {}, std::move(done)); }));
+    });
+  };
+  EXPECT_TRUE(queue->run(start, 2).ok());
+}
+
 void in_a_region(const Work& work) {
 #pragma omp parallel num_threads(1)
   work();

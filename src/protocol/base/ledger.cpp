@@ -6,6 +6,7 @@
 #include <cassert>
 
 #include "memory/streaming.hpp"
+#include "protocol/base/forwarder.hpp"
 #include "protocol/base/resumer.hpp"
 #include "protocol/base/view_channels.hpp"
 
@@ -106,6 +107,8 @@ void Ledger::note_failure(Operation& operation) {
   }
   if (has_listener && is_reporting_) {
     operation.untold = untold_of(operation, operation.failure);
+    if (Hold* const hold = Forwarder::wake_hold_of(operation.callback))
+      open_in_place_of(operation, *hold);
   } else if (operation.kind == Kind::send) {
     note_unheard(operation, *operation.failure);
   }
@@ -162,6 +165,17 @@ void Ledger::open(Hold& hold) {
   hold.order = ++opened_;
   if (!hold.holds_drains) return holds_beside_drains_.push_back(hold);
   (hold.borrows_buffer ? holds_with_buffers_ : holds_).push_back(hold);
+}
+
+void Ledger::open_in_place_of(const Operation& send, Hold& hold) {
+  hold.order = send.order;
+  // Holds need no order among those between the same two drains.
+  const std::size_t drains = drains_before(hold.order);
+  if (drains == drains_.size()) return holds_.push_back(hold);
+  const auto is_no_earlier = [&](const Hold& other) {
+    return drains_before(other.order) >= drains;
+  };
+  holds_.insert(std::ranges::find_if(holds_, is_no_earlier), hold);
 }
 
 void Ledger::complete(Hold& hold, const CauseRef& unheard) {

@@ -30,6 +30,7 @@ struct Hold {
   /// Of its `Pending`. Once that is dropped, the work counts as having no callback.
   std::shared_ptr<const detail::Awaited> awaited{};
   bool is_reported = false;
+  bool is_dormant = false;  ///< It is opened only if the send of its `Forwarder` fails.
   ListHook by_age{};
 };
 
@@ -136,6 +137,7 @@ class Ledger {
   /// Of the pending drains.
   [[nodiscard]] std::size_t drains_before(std::uint64_t order) const;
   void note_unheard(const Operation& send, const Cause& cause);
+  void open_in_place_of(const Operation& send, Hold& hold);
   void note_failure(Operation& operation);
   // These are empty if nobody need hear of the operation's failure.
   [[nodiscard]] Untold untold_of(const Operation& operation, const CauseRef& cause) const;

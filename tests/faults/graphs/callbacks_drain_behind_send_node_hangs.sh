@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of block_on for a drain in a callback, with no thread free, after a SendNode's send.
 # CONTROL=1 posts a plain send.
-# Known issue: the drain hangs
 source "$(dirname "$0")/../adapters/lib.sh"
 build graph_drains -ltbb
 job 10 -n 1 -- ./graph_drains callback

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of a close after a SendNode's send was delivered, while the worker is busy.
 # CONTROL=1 posts a plain send.
-# Known issue: the drain failed
 source "$(dirname "$0")/../adapters/lib.sh"
 build graph_drains -ltbb
 job 20 -n 1 -- ./graph_drains close

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of a failed send that a node behind an indexer_node reads and sends again.
 # CONTROL=1 leaves the indexer out.
-# Known issue: the status is 79
 source "$(dirname "$0")/../adapters/lib.sh"
 build graph_drains -ltbb
 job 20 -n 1 -- ./graph_drains indexer

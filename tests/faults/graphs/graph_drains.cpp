@@ -69,6 +69,24 @@ void retry_behind_an_indexer(const Node& node) {
   graph.wait_for_all();
 }
 
+/// A drain waits for a send whose failure no successor takes.
+void drain_before_a_failure(const Node& node) {
+  using Sender = flow::async_node<Tag, Completion>;
+  const std::vector<char> block(100);
+  flow::graph graph;
+  onetbb::SendNode sends(graph, node);
+  Sender plain(graph, flow::unlimited, [&](Tag tag, Sender::gateway_type& gateway) noexcept {
+    node.send(0, tag, block, onetbb::put_into(gateway));
+  });
+  is_control() ? sends.try_put({0, 1, block}) : plain.try_put(1);
+  const Completion drained = block_on([&](Callback then) {
+    node.drain(std::move(then));
+    node.receive(0, 1, {}, ignore);
+  });
+  say("drain=%s", code_of(drained));
+  graph.wait_for_all();
+}
+
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
@@ -76,6 +94,7 @@ int main(int /*count*/, char** arguments) {
   tbb::task_arena arena(1, 0);
   onetbb::ArenaQueue queue(arena);
   const Node node = Node::join(Options::from_environment(), queue);
+  if (name == "waiting") drain_before_a_failure(node);
   if (name == "close") close_beside_work(node, queue);
   if (name == "indexer") retry_behind_an_indexer(node);
   if (name == "callback") drain_in_a_callback(node, queue);

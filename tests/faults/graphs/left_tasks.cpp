@@ -51,9 +51,35 @@ void lease(openmp::TeamQueue& team) {
   say("leases=%d", leases.load());
 }
 
+/// A peer-event handler leaves a task, and removes itself.
+void event(openmp::TeamQueue& team) {
+  const Node node = Node::join(Options::from_environment(), team);
+  if (node.rank() == 1)
+    return void(block_on([&](Callback then) { node.receive(0, 1, {}, std::move(then)); }));
+  static std::atomic<bool> has_ended = false;
+  const auto start = [&](const openmp::Finish& finish) {
+    const std::shared_ptr<void> held(nullptr, [](void*) { has_ended = true; });
+    node.on_peer_event([&, held, finish](const PeerEvent&) {
+#pragma omp task
+      {
+        await(1, [] { return has_ended.load(); });
+        say("captures=%s", has_ended ? "gone" : "kept");
+      }
+      if (!is_control()) node.on_peer_event({});
+      finish({});
+    });
+    node.send(1, 1, {}, ignore);
+  };
+  team.run(start, 3);
+}
+
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
   openmp::TeamQueue team;
+  if (std::string_view(arguments[1]) == "event") {
+    event(team);
+    return 0;
+  }
   (std::string_view(arguments[1]) == "lease" ? lease : overdue)(team);
 }

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of a capture's destructor under an OrderedQueue, when its callback leaves a task.
 # CONTROL=1 makes no task.
-# Known issue: an update was lost
 source "$(dirname "$0")/../adapters/lib.sh"
 build left_tasks -fopenmp
 OMP_WAIT_POLICY=passive job 20 -n 1 -- ./left_tasks lease

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of a team of one under an OrderedQueue, whose tasks must precede the next callback.
 # CONTROL=1 leaves that queue out.
-# Known issue: the sum is
 source "$(dirname "$0")/../adapters/lib.sh"
 build ordered_tasks -fopenmp
 job 20 -n 1 -- ./ordered_tasks alone

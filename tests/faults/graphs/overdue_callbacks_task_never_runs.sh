@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of a task whose callback ran on thread 0, while the worker goes on to block_on.
 # CONTROL=1 leaves out the worker's long work before that.
-# Known issue: the team hangs
 source "$(dirname "$0")/../adapters/lib.sh"
 build left_tasks -fopenmp
 OMP_WAIT_POLICY=passive job 12 -n 1 -- ./left_tasks overdue

@@ -4,7 +4,7 @@
 
 #include "../core/common.hpp"
 
-int main() {
+int main(int count, char** /*arguments*/) {
   namespace flow = tbb::flow;
   using Sender = flow::async_node<Tag, Completion>;
   tbb::task_arena arena(3);
@@ -29,6 +29,12 @@ int main() {
     graph.wait_for_all();
   };
   tbb::task_group group;
-  is_control() ? solve() : void(group.run_and_wait(solve));
+  if (is_control()) {
+    solve();
+  } else if (count > 1) {
+    tbb::parallel_for(0, 1, [&](int) { solve(); });
+  } else {
+    group.run_and_wait(solve);
+  }
   say("drain=%s", code_of(block_on([&](Callback then) { node.drain(std::move(then)); })));
 }

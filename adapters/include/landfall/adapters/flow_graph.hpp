@@ -1,17 +1,16 @@
 #pragma once
 
 #include <oneapi/tbb/flow_graph.h>
-#include <oneapi/tbb/task.h>
-#include <oneapi/tbb/task_arena.h>
 
-#include <atomic>
 #include <concepts>
 #include <cstdio>
 #include <cstdlib>
 #include <memory>
 #include <utility>
 
+#include "landfall/adapters/detail/failed_send.hpp"
 #include "landfall/channel.hpp"
+#include "landfall/forwarding.hpp"
 #include "landfall/unawaited.hpp"
 
 namespace landfall::onetbb {
@@ -28,52 +27,6 @@ inline void report_dropped(const Error& failure) {
   std::_Exit(LANDFALL_EXIT_UNHEARD_FAILURE);
 }
 
-inline tbb::task_group_context* context_of_this_task() {
-  // `current_context` would set oneTBB up on a thread that has never used it.
-  return tbb::this_task_arena::current_thread_index() >= 0 ? tbb::task::current_context() : nullptr;
-}
-
-/// A failed send, which goes to a drain unless the graph hears of it.
-///
-/// A cancel drops messages that successors have taken, and oneTBB does not tell which. But a copy
-/// that ends in a task of the running graph was not dropped, and nor was one that has been checked.
-class FailedSend final : public landfall::detail::Witness::Listener {
- public:
-  explicit FailedSend(Function<void()> leave_to_a_drain) : leave_(std::move(leave_to_a_drain)) {}
-  ~FailedSend() { settle(/*is_heard=*/!has_left_the_graph_); }
-
-  /// Only the first call counts.
-  void settle(bool is_heard) {
-    if (is_settled_.exchange(true)) return;
-    if (!is_heard) leave_();
-    leave_ = {};
-  }
-
-  /// For the graph's context, and that of each copy's end. All should be the same.
-  void note(const tbb::task_group_context* context) {
-    const tbb::task_group_context* const earlier = context_.exchange(context);
-    if (context == nullptr || (earlier != nullptr && earlier != context))
-      has_left_the_graph_ = true;
-  }
-
- private:
-  void handle_check() noexcept override { settle(/*is_heard=*/true); }
-  void handle_end_of_a_copy() noexcept override {
-    tbb::task_group_context* const context = context_of_this_task();
-    if (context != nullptr && context->is_group_execution_cancelled()) settle(/*is_heard=*/false);
-    note(context);
-  }
-
-  Function<void()> leave_;
-  std::atomic<const tbb::task_group_context*> context_{nullptr};
-  std::atomic<bool> has_left_the_graph_{false};
-  std::atomic<bool> is_settled_{false};
-};
-
-/// Gets a copy of each failed send, which then ends in a task of the graph even if the others stay
-/// in buffers.
-using Probe = tbb::flow::function_node<Completion>;
-
 /// Without a `probe`, `graph` is taken for the context of the graph's tasks.
 void put_failure(auto& gateway, Completion done, Probe* probe,
                  const tbb::task_group_context* graph) {
@@ -83,28 +36,28 @@ void put_failure(auto& gateway, Completion done, Probe* probe,
     if (!gateway.try_put(done)) report_dropped(done.error);
     return;
   }
-  const auto failed = std::make_shared<FailedSend>(std::move(leave));
+  const auto failed =
+      std::make_shared<FailedSend>(std::move(leave), probe != nullptr ? nullptr : graph);
   done.witness.report_to(failed);
-  probe != nullptr ? void(probe->try_put(done)) : failed->note(graph);
+  if (probe != nullptr) probe->put(done, failed);
   if (!gateway.try_put(done)) failed->settle(/*is_heard=*/false);
   done.witness.report_to(nullptr);
+  failed->end_put();
 }
 
-/// `hold` ends once it is known whether a successor takes the completion.
 template <typename Gateway>
-Callback put_into(Gateway& gateway, Probe* probe, DrainHold hold) {
+Callback put_into(Gateway& gateway, Probe* probe) {
   const auto release = [](Gateway* reserved) { reserved->release_wait(); };
   gateway.reserve_wait();
   std::unique_ptr<Gateway, decltype(release)> reserved(&gateway, release);
   // A gateway does not tell its graph, but the body of its node is usually a task of it.
-  return [reserved = std::move(reserved), probe, hold = std::move(hold),
-          graph = context_of_this_task()](const Completion& done) mutable {
+  return [reserved = std::move(reserved), probe,
+          graph = context_if_of_a_graph()](const Completion& done) mutable {
     if (done.ok()) {
       reserved->try_put(done);
     } else {
       put_failure(*reserved, done, probe, graph);
     }
-    hold.release();
     reserved.reset();
   };
 }
@@ -119,7 +72,7 @@ Callback put_into(Gateway& gateway, Probe* probe, DrainHold hold) {
 /// process, unless a revoke, a cancel or a close caused it.
 template <typename Gateway>
 Callback put_into(Gateway& gateway) {
-  return detail::put_into(gateway, nullptr, {});
+  return detail::put_into(gateway, nullptr);
 }
 
 struct Send {
@@ -159,18 +112,14 @@ class TransferNode : public tbb::flow::async_node<Request, Completion> {
   TransferNode(tbb::flow::graph& graph, const Channel& channel)
       : tbb::flow::async_node<Request, Completion>(
             graph, tbb::flow::unlimited,
-            [channel, probe = probe_for(graph)](const Request& request, auto& gateway) noexcept {
+            [channel, probe = std::make_shared<detail::Probe>(graph)](const Request& request,
+                                                                      auto& gateway) noexcept {
+              Callback put = detail::put_into(gateway, probe.get());
               // Otherwise a drain could succeed before a send's failure has come back to it.
-              DrainHold hold = std::same_as<Request, Send> ? channel.hold_drains() : DrainHold();
-              request.post(channel, detail::put_into(gateway, probe.get(), std::move(hold)));
+              if constexpr (std::same_as<Request, Send>)
+                put = holding_drains_on_failure(channel, std::move(put));
+              request.post(channel, std::move(put));
             }) {}
-
- private:
-  static std::shared_ptr<detail::Probe> probe_for(tbb::flow::graph& graph) {
-    // It goes first, so that a later cancel does not pass for one that has dropped the failure.
-    return std::make_shared<detail::Probe>(
-        graph, tbb::flow::unlimited, [](const Completion&) {}, tbb::flow::node_priority_t{-1U});
-  }
 };
 
 using SendNode = TransferNode<Send>;

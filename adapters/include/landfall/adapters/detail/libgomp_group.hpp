@@ -1,8 +1,8 @@
 // A task group of libgomp's that can be asked whether its tasks have ended.
 //
-// OpenMP tells that only to a thread that waits for them. So this reads three words of libgomp's
-// own structures, and writes none. `is_available` first proves on the loaded runtime where they
-// are.
+// OpenMP tells that only to a thread that waits for them, and lets only the group's maker wait. So
+// this reads a few words of libgomp's own structures, and writes one, in a task of its own.
+// `is_available` first proves on the loaded runtime where they are.
 #pragma once
 
 #include <omp.h>
@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <cstdlib>
 #include <memory>
+#include <utility>
 
 // NOLINTBEGIN(readability-identifier-naming): what GCC makes of `#pragma omp taskgroup`
 extern "C" void GOMP_taskgroup_start() noexcept;
@@ -53,7 +54,28 @@ class LibgompGroup {
   }
 
   /// Tasks of tasks count too, and so do those that wait for a dependence or an event.
-  [[nodiscard]] bool has_tasks() const { return count_at(group_.get()) > 0; }
+  [[nodiscard]] bool has_tasks() const { return group_ && count_at(group_.get()) > 0; }
+
+  /// Whether a task is ready, and none has begun or has a priority. Ask only while no thread runs
+  /// tasks. libgomp moves those that have begun to the end of the group's ring.
+  [[nodiscard]] bool has_only_unstarted_tasks() const {
+    if (!group_) return false;
+    static const std::size_t place = find_the_state();
+    const Link* const first = place != 0 ? ring_of(group_.get()) : nullptr;
+    return first != nullptr && state_at(first, place) == unstarted &&
+           state_at(first->previous, place) == unstarted;
+  }
+
+  /// As `wait`, on any thread of the team, once the task that has opened the group has ended.
+  void take_over_and_wait() {
+    as_a_task([this](std::uintptr_t task) {
+      std::uintptr_t& current = words_at(task)[group_of_a_task];
+      const std::uintptr_t own =
+          std::exchange(current, reinterpret_cast<std::uintptr_t>(group_.get()));
+      wait();
+      current = own;
+    });
+  }
 
   /// It then refers to the memory of a group around it, which its tasks must not outlive.
   [[nodiscard]] bool is_inside_a_reduction() const { return group_.get()[reductions] != 0; }
@@ -66,8 +88,20 @@ class LibgompGroup {
  private:
   // Places in `gomp_task` and `gomp_taskgroup`, in words.
   static constexpr std::size_t group_of_a_task = 5;
+  static constexpr std::size_t priorities = 1;
+  static constexpr std::size_t ring = 3;
   static constexpr std::size_t reductions = 5;
   static constexpr std::size_t task_count = 7;
+
+  // Values of `gomp_task_kind`.
+  static constexpr int unstarted = 2;
+  static constexpr int running = 3;
+
+  /// A task's place in its group's ring.
+  struct Link {
+    const Link* next;
+    const Link* previous;
+  };
 
   struct Free {
     void operator()(std::uintptr_t* group) const { std::free(group); }
@@ -78,6 +112,39 @@ class LibgompGroup {
   }
   static std::uintptr_t count_at(const std::uintptr_t* group) {
     return __atomic_load_n(group + task_count, __ATOMIC_ACQUIRE);
+  }
+
+  static const Link* ring_of(const std::uintptr_t* group) {
+    if (group[priorities] != 0) return nullptr;
+    return reinterpret_cast<const Link*>(words_at(__atomic_load_n(group + ring, __ATOMIC_ACQUIRE)));
+  }
+  static int state_at(const Link* link, std::size_t place) {
+    return __atomic_load_n(reinterpret_cast<const int*>(link) + place, __ATOMIC_ACQUIRE);
+  }
+
+  /// How many ints after its link a task has its state, or 0. One of two tasks compares them.
+  static std::size_t find_the_state() {
+    std::size_t found = 0;
+#pragma omp parallel num_threads(1) shared(found)
+    as_a_task([&found](std::uintptr_t task) {
+      LibgompGroup pair(task);
+      const std::uintptr_t* const group = pair.group_.get();
+      for (int made = 0; made < 2; ++made) {
+#pragma omp task default(shared)
+        if (count_at(group) == 2) found = place_of_states(ring_of(group));
+      }
+      pair.wait();
+    });
+    return found;
+  }
+  static std::size_t place_of_states(const Link* first) {
+    constexpr std::size_t farthest = 32;
+    for (std::size_t place = sizeof(Link) / sizeof(int); first != nullptr && place < farthest;
+         ++place) {
+      if (state_at(first, place) == unstarted && state_at(first->previous, place) == running)
+        return place;
+    }
+    return 0;
   }
 
   static bool counts_rightly(std::uintptr_t task) {

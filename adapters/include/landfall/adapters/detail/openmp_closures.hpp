@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cstdint>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <utility>
@@ -15,6 +16,7 @@
 #include "landfall/adapters/detail/libgomp_group.hpp"
 #include "landfall/adapters/detail/wake_up.hpp"
 #include "landfall/call_scope.hpp"
+#include "landfall/ordered_queue.hpp"
 #include "landfall/ready_queue.hpp"
 
 namespace landfall::openmp::detail {
@@ -32,23 +34,27 @@ class Closures {
  public:
   /// What becomes of the tasks that a job leaves.
   enum class Tasks : std::uint8_t {
-    awaited,  ///< The job's thread runs them, since no other would.
-    owed,     ///< They count for `has_owed_tasks`.
+    awaited,          ///< The job's thread runs them, since no other would.
+    awaited_in_turn,  ///< And it runs those of each part before the next part.
+    owed,             ///< They count for `has_owed_tasks`.
     left,
   };
+
+  /// The ordered queue that a job has come through, and that must destroy its closures. Or null.
+  using Home = std::shared_ptr<ReadyQueue>;
 
   /// It wakes `collector` when `has_tasks` becomes true.
   explicit Closures(landfall::detail::WakeUp& collector) : collector_(collector) {}
 
   /// Each job is a task, so that its `taskwait` and `depend` reach only its own tasks.
-  void run(Job* job, Tasks tasks) {
+  void run(Job* job, Tasks tasks, const Home& home = {}) {
     if (tasks_use_closures && LibgompGroup::is_available())
-      return as_a_task([&](std::uintptr_t task) { run_in(LibgompGroup(task), job, tasks); });
-    if (!tasks_use_closures && tasks != Tasks::awaited) return run_as_a_task(job);
+      return as_a_task([&](std::uintptr_t task) { run_in(LibgompGroup(task), job, tasks, home); });
+    if (!tasks_use_closures && !are_awaited(tasks)) return run_as_a_task(job);
     Kept kept;
 #pragma omp taskgroup
     {
-      const Scope scope(*this, job, Tasks::awaited, nullptr, kept);
+      const Scope scope(*this, job, are_awaited(tasks) ? tasks : Tasks::awaited, nullptr, kept);
       run_as_a_task(job);
     }
   }
@@ -57,25 +63,51 @@ class Closures {
   [[nodiscard]] bool has_tasks() const { return unfinished_count_ > 0; }
   [[nodiscard]] bool has_owed_tasks() const { return owed_count_ > 0; }
 
-  /// Looks for jobs whose tasks have ended. True if that makes a call of `destroy_unused` due.
-  bool collect() {
+  /// Looks for jobs whose tasks have ended. Returns the homes that now need a `destroy_unused`.
+  std::vector<Home> collect() {
+    std::vector<Home> due;
     const std::lock_guard lock(mutex_);
-    const bool was_due = !unused_.empty();
-    unfinished_count_ -= unfinished_.remove_if([this](Unfinished& job) {
+    unfinished_count_ -= unfinished_.remove_if([&](Unfinished& job) {
       if (job.group.has_tasks()) return false;
-      std::ranges::move(job.kept, std::back_inserter(unused_));
+      if (!job.kept.empty()) {
+        if (!unused_.contains(job.home)) due.push_back(job.home);
+        std::ranges::move(job.kept, std::back_inserter(unused_[job.home]));
+      }
       if (job.tasks == Tasks::owed) --owed_count_;
       return true;
     });
-    return !was_due && !unused_.empty();
+    return due;
   }
 
-  /// This runs the program's destructors.
-  void destroy_unused() {
-    Kept unused;
+  // These run the program's destructors.
+  void destroy_unused(const Home& home) {
+    std::unique_lock lock(mutex_);
+    const auto unused = unused_.extract(home);
+    lock.unlock();
+  }
+  void destroy_all_unused() {
+    std::map<Home, Kept> unused;
     const std::lock_guard lock(mutex_);
     unused.swap(unused_);
   }
+
+  /// Runs the tasks of one job, if there is one whose tasks all wait for a thread. `is_idle` says
+  /// that no thread runs tasks, and one that makes it false must then call `await_the_search`.
+  bool run_left_tasks(const auto& is_idle) {
+    std::list<Unfinished> taken;
+    std::unique_lock lock(mutex_);
+    if (!is_idle()) return false;
+    const auto job = std::ranges::find_if(unfinished_, &LibgompGroup::has_only_unstarted_tasks,
+                                          &Unfinished::group);
+    if (job == unfinished_.end()) return false;
+    taken.splice(taken.end(), unfinished_, job);
+    lock.unlock();
+    job->group.take_over_and_wait();
+    lock.lock();
+    unfinished_.splice(unfinished_.end(), taken);
+    return true;
+  }
+  void await_the_search() { const std::lock_guard lock(mutex_); }
 
  private:
   using Kept = std::vector<std::shared_ptr<const void>>;
@@ -84,6 +116,7 @@ class Closures {
     LibgompGroup group;
     Kept kept;
     Tasks tasks;
+    Home home;
   };
 
   class Scope final : CallScope {
@@ -99,7 +132,8 @@ class Closures {
     }
     void handle_part(const Job* whole, Job* part) override {
       // A part that awaited its tasks would hold up the later parts, which those tasks may need.
-      whole == job_&& tasks_ != Tasks::awaited ? closures_.run(part, tasks_) : part->run();
+      if (whole != job_ || tasks_ == Tasks::awaited) return part->run();
+      closures_.run(part, tasks_, OrderedQueue::state_behind(whole));
     }
 
     Closures& closures_;
@@ -109,21 +143,25 @@ class Closures {
     Kept& kept_;
   };
 
+  static bool are_awaited(Tasks tasks) {
+    return tasks == Tasks::awaited || tasks == Tasks::awaited_in_turn;
+  }
+
   static void run_as_a_task(Job* job) {
 #pragma omp task if (false) firstprivate(job)
     job->run();
   }
 
-  void run_in(LibgompGroup group, Job* job, Tasks tasks) {
-    if (group.is_inside_a_reduction()) tasks = Tasks::awaited;
+  void run_in(LibgompGroup group, Job* job, Tasks tasks, const Home& home) {
+    if (group.is_inside_a_reduction() && !are_awaited(tasks)) tasks = Tasks::awaited;
     Kept kept;
     {
       const Scope scope(*this, job, tasks, &group, kept);
       job->run();
     }
-    if (tasks == Tasks::awaited || !group.has_tasks()) return group.wait();
+    if (are_awaited(tasks) || !group.has_tasks()) return group.wait();
     const std::lock_guard lock(mutex_);
-    unfinished_.push_back({std::move(group), std::move(kept), tasks});
+    unfinished_.push_back({std::move(group), std::move(kept), tasks, home});
     if (tasks == Tasks::owed) ++owed_count_;
     if (unfinished_count_++ == 0) collector_.wake();
   }
@@ -131,7 +169,7 @@ class Closures {
   landfall::detail::WakeUp& collector_;
   std::mutex mutex_;
   std::list<Unfinished> unfinished_;
-  Kept unused_;
+  std::map<Home, Kept> unused_;
   std::atomic<std::size_t> unfinished_count_{0};
   std::atomic<std::size_t> owed_count_{0};
 };

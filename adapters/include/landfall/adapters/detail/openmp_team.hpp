@@ -103,7 +103,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
 #pragma omp barrier
       if (is_first) {
         closures_.collect();
-        closures_.destroy_unused();
+        closures_.destroy_all_unused();
       }
     }
     workers_ = 1;
@@ -164,7 +164,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
       if (!team_.is_dispatching_) team_.collect_closures();
       if (team_.needs_own_threads()) {
         team_.call_own_threads();
-      } else if (team_.has_closed_ && omp_get_level() != level_) {
+      } else if (team_.is_stuck() || (team_.has_closed_ && omp_get_level() != level_)) {
         team_.jobs_.take_those_that_wake(std::array{std::this_thread::get_id()}).run_all();
       } else if (team_.has_closed_ && team_.jobs_.size() > 0 &&
                  team_.unstarted_ < most_unstarted * team_.workers_) {
@@ -174,13 +174,16 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     }
     void end_wait() override {
       count(-1);
+      team_.closures_.await_the_search();
       if (kind_.has_the_turn) team_.take_the_turn();
       --team_.waiting_;
       if (team_.must_close_) team_.dispatcher_.wake();
     }
 
     void count(int change) {
-      if (kind_.is_member) team_.waiting_members_ += change;
+      if (!kind_.is_member) return;
+      team_.last_wait_changed_at_ = Clock::now();
+      team_.waiting_members_ += change;
     }
 
     Team& team_;
@@ -202,7 +205,9 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
       const std::size_t unstarted = unstarted_;
       for (std::size_t n = unstarted; n < wanted; ++n) make_a_runner();
       if (is_overdue && wanted > 0 && unstarted >= wanted) make_a_runner();
-      if (wanted > 0 && needs_thread_zero() && run_one_on_the_dispatcher()) continue;
+      if (wanted > 0 && needs_thread_zero() && on_the_dispatcher(&Team::run_one_with_the_turn))
+        continue;
+      if (are_tasks_overdue() && on_the_dispatcher(&Team::run_left_tasks)) continue;
 
       if (wanted == 0 && unstarted == 0 && !closures_.has_tasks()) {
         dispatcher_.sleep();
@@ -222,14 +227,18 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     if (!closures_.has_tasks()) return;
     const Clock::time_point start = Clock::now();
     if (start < next_collection_.load()) return;
-    const bool is_due = closures_.collect();
+    const std::vector<Closures::Home> due = closures_.collect();
     const Clock::time_point end = Clock::now();
     next_collection_ = end + std::min<Clock::duration>(9 * (end - start), longest_retry);
-    if (is_due) push(Batch(Job::from([this] { closures_.destroy_unused(); })));
+    for (const Closures::Home& home : due) {
+      ReadyQueue& queue = home ? *home : *this;
+      queue.push(Batch(Job::from([this, home] { closures_.destroy_unused(home); })));
+    }
     if (may_close()) dispatcher_.wake();
   }
 
-  bool run_one_on_the_dispatcher() {
+  /// `work` gets the turn, and says whether it has run anything.
+  bool on_the_dispatcher(bool (Team::*work)()) {
     if (!try_for_the_turn()) return false;
     is_dispatching_ = false;
     needs_a_deputy_ = true;
@@ -237,7 +246,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     // With full queues there may be no runner to become the deputy, and the job may need one.
     const bool may_run = unstarted_ > 0 || runners_ > 0 || waiting_members_ >= workers_;
     if (!may_run) give_up_the_turn();
-    const bool has_run = may_run && run_one_with_the_turn();
+    const bool has_run = may_run && (this->*work)();
     needs_a_deputy_ = false;
     is_dispatching_ = true;
     deputy_.wake();
@@ -303,11 +312,32 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   /// On thread 0 of the team.
   bool run_one_with_the_turn() {
     const Role alone(*this, {.is_member = true, .has_the_turn = true});
-    const Tasks tasks = must_close_ ? Tasks::left : Tasks::owed;
+    const Tasks tasks = tasks_of_thread_zero();
     Job* const job = jobs_.pop();
     if (job == nullptr) return false;
-    closures_.run(job, waiting_members_ + 1 >= members_ ? Tasks::awaited : tasks);
+    closures_.run(job, tasks);
     return true;
+  }
+  bool run_left_tasks() {
+    const Role alone(*this, {.is_member = true, .has_the_turn = true});
+    return closures_.run_left_tasks([this] { return are_tasks_overdue(); });
+  }
+
+  [[nodiscard]] Tasks tasks_of_thread_zero() const {
+    if (members_ == 1) return Tasks::awaited_in_turn;
+    if (waiting_members_ >= workers_) return Tasks::awaited;
+    return must_close_ ? Tasks::left : Tasks::owed;
+  }
+
+  /// Thread 0 is slow to take tasks over, since it can run no job until they have all ended.
+  [[nodiscard]] bool are_tasks_overdue() const {
+    return closures_.has_tasks() && waiting_members_ >= workers_ &&
+           Clock::now() >= last_wait_changed_at_.load() + Watchdog::patience;
+  }
+  /// Every worker is in `block_on`, and thread 0 has long been held, perhaps by one of their tasks.
+  [[nodiscard]] bool is_stuck() const {
+    return !is_dispatching_ && !has_closed_ && waiting_members_ >= workers_ &&
+           watchdog_.waited() >= Watchdog::patience;
   }
 
   void take_the_turn() {
@@ -423,6 +453,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   std::atomic<unsigned> owed_{0};     ///< Threads in jobs that began before the close.
   std::atomic<unsigned> waiting_{0};  ///< Threads in `block_on`.
   std::atomic<unsigned> waiting_members_{0};
+  std::atomic<Clock::time_point> last_wait_changed_at_{};
   std::atomic<bool> is_dispatching_{false};
   std::atomic<bool> is_overdue_{false};  ///< Until a runner starts again.
   std::atomic<bool> needs_a_deputy_{false};
