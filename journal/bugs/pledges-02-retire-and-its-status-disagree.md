@@ -5,8 +5,10 @@
 **Cause.** It took a replacement that had crashed for one that the keeper hears. And it said that ranks were dead
 before it had checked `--last-commit`.
 
-**Fix.** The keeper names such a replacement. With a wrong number, the command says nothing.
+**Fix.** The command calls the replacement itself. With a wrong number, the command says nothing.
 
 **Test.** `dead_word_retires_nobody.sh`, `refused_word_retires_the_rank.sh`.
 
-**Cost.** None.
+**Wrong guesses.** Asking the keeper failed 1 run of 20, in which that had not yet seen the crash.
+
+**Cost.** One call.

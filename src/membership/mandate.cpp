@@ -338,12 +338,8 @@ Backing Mandate::backing(Clock::time_point now) const {
   if (origin_ == Origin::launcher) return {};
   Backing backing{.unheard = unheard(now)};
   if (!was_unkept_) backing.changes = is_sure_ ? anchored_at_ : 0;
-  for (const wire::Member& founder : awaits_a_member_ ? rival_founders() : Roster{}) {
+  for (const wire::Member& founder : awaits_a_member_ ? rival_founders() : Roster{})
     backing.unheard.push_back(wire::vacancy_after(founder));
-    // A vacancy by itself says that the replacement runs.
-    const wire::Member& present = job_.roster()[founder.rank];
-    if (job_.holds(present) && is_dead(present)) backing.unheard.push_back(present);
-  }
   return backing;
 }
 

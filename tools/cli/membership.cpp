@@ -127,8 +127,19 @@ class Scribe {
     // They are chosen once, so that a replacement which gets in first is not ended in their place.
     std::vector<membership::Roster> by_stage;
     membership::Roster named = are_dead ? awaited_founders(newest, ranks) : membership::Roster{};
-    // The word is then about the founder, and not about a replacement that the keeper hears.
-    for (const wire::Member& founder : named) std::erase(ranks, founder.rank);
+    // The word is then about the founder, and not about a replacement that answers.
+    for (const wire::Member& founder : named) {
+      if (!newest.is_held(founder.rank)) continue;
+      const wire::Member& present = newest.roster()[founder.rank];
+      rpc_.call_member(
+          present,
+          membership::make_fence(newest.founders().front(), present.rank, newest.size(), {}),
+          patience, [&ranks, present](const bootstrap::Outcome& outcome) {
+            if (outcome.message.greeting.sender.life == present.life)
+              std::erase(ranks, present.rank);
+          });
+    }
+    rpc_.finish_calls();
     for (const Rank rank : ranks) named.push_back(newest.roster()[rank]);
     for (const membership::Job& stage : log_.newest_jobs())
       by_stage.push_back(log_.processes_to_end(membership::Entry::Kind::retire, stage, ranks));
