@@ -13,3 +13,10 @@ under `srun --mpi=pmix`.
 
 **Cost.** The build needs PMIx's headers. The exchange alone took 2.8 s in one run of 512 ranks on 32 daemons, which all shared
 three cores, and 0.01 s for 8 ranks.
+
+## On crowded cores
+
+With 16 scripts at once on four busy cores, the script missed its 12 s in 3 of 20 runs, and
+`graphs/barrier_after_an_ended_send_hangs` missed its 15 s in 1 of 20, after every rank had printed its last line.
+We then ran the first program 16 at once on two cores, with a limit of 70 s. All 60 runs ended, in 8 to 23 s.
+Debian's own build took 6 to 19 s in 30 runs beside them. So those runs were most likely starved, and not hung.
