@@ -2,6 +2,7 @@
 
 #include "tests/known_issues/known_issue.hpp"
 #include "tests/sim/scripts/script.hpp"
+#include "tests/sim/scripts/shared_relays.hpp"
 
 namespace landfall::sim {
 namespace {
@@ -39,28 +40,11 @@ TEST(Detour, IsFoundForADozenPeersAtOnceAmongBusyHosts) {
   });
 }
 
-/// Four ranks lose their links to four others, so 16 busy pairs share four relays.
+/// Each has two sockets for its trials. About one seed in twelve fails.
 TEST(Detour, IsFoundByManyPairsAtOnceWithFewSockets) {
-  constexpr Rank size = 12;
   const KnownIssue issue(a_loss, KnownIssue::Shows::rarely);
-  for (const std::uint32_t sockets : {22, 26, 32, 40}) {
-    for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-      SCOPED_TRACE(fmt::format("{} sockets, seed {}", sockets, seed));
-      Script script(
-          {.size = size, .config = {.eager_bytes = 500, .max_sockets = sockets}, .seed = seed});
-      for (const Rank one : ranks(0, 4)) {
-        for (const Rank other : ranks(4, 8)) script.cut_both_ways(one, other, for_good);
-      }
-      for (Rank round = 0; round < 30; ++round) {
-        for (const Rank from : ranks(0, size)) {
-          for (const Rank to : ranks(0, size))
-            script.transfer(from, to, (round + from + to) % 4 == 0 ? 2000 : 8);
-        }
-        script.run_for(500ms);
-      }
-      script.run_for(outage);
-      EXPECT_THAT(script.losses(), IsEmpty());
-    }
+  for (const std::uint32_t sockets : {22, 26}) {
+    for (std::uint64_t seed = 1; seed <= 20; ++seed) share_four_relays(sockets, seed);
   }
 }
 

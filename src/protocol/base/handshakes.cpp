@@ -191,6 +191,13 @@ void Handshakes::advance_passage(Pending& pending, bool readable) {
     pending.passage.reset();
     return advance_handshake(pending, false);
   }
+  if (passage.stage() == Stage::done &&
+      passage.received().greeting.verdict == wire::Verdict::busy) {
+    // Connections take turns at a full relay, so this is a wait in line and counts as no attempt.
+    const Time began = pending.began.awake;
+    return fail(pending, failure_of_relay(passage.sent().greeting,
+                                          {Kind::broken, "it is full", {began, began, 0}}));
+  }
   if (passage.stage() >= Stage::done) return give_up("it has no room");
   connection.hold(passage.output());
   passage.wrote(passage.output().size());

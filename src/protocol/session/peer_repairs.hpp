@@ -30,7 +30,7 @@ class PeerRepairs {
       calls_.erase(peer.rank());
       return false;
     }
-    return calls.count >= StallTimer::fewest_faults &&
+    return calls.count >= StallTimer::fewest_faults && !(peer.link && peer.link->synced) &&
            peer.suspected_since <= now - 25 * config_.tick() &&
            now - calls.first >= StallTimer::verdict_is_due * config_.tick();
   }

@@ -429,6 +429,8 @@ void Sessions::begin(Peer& peer) {
   peer.stall.clear();
   announce(PeerEvent::Kind::readmitted, peer);
   messaging_.begin_session(peer);
+  // They are owed from now on, even if this connection dies and no message needs another.
+  messaging_.revocations().tell(peer);
   views_.handle_readmission();
 }
 

@@ -143,6 +143,8 @@ void Sessions::handle_loss_notice(Peer& peer, std::uint64_t session, const std::
     lose(peer, "it has declared this rank lost: " + why);
   } else if (peer.state == PeerState::readmitting) {
     peer.session = session + 1;  // An acceptance that is still on its way is void.
+  } else if (peer.state == PeerState::lost && session > 1) {
+    peer.session = session;  // So is a call from its failed readmission.
   }
 }
 

@@ -1,6 +1,7 @@
 // Detours work with the fewest sockets that `join` accepts, on long paths, and on any card.
 
 #include "tests/sim/scripts/script.hpp"
+#include "tests/sim/scripts/shared_relays.hpp"
 
 namespace landfall::sim {
 namespace {
@@ -38,6 +39,16 @@ TEST(DetourLimits, PairsTakeTurnsAtAFullRelay) {
     expect_arrival(script, transfers);
   }
 }
+
+class SharedRelays : public testing::TestWithParam<int> {};
+
+TEST_P(SharedRelays, CarryManyPairsWithAFewDozenSockets) {
+  for (const std::uint32_t sockets : {32, 40}) share_four_relays(sockets, GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Fixed, SharedRelays, testing::Range(1, 11));
+
+TEST(DetourLimits, AWaitAtAFullRelayIsNoFault) { share_four_relays(22, 7); }
 
 TEST(DetourLimits, AreFoundOnLongPaths) {
   for (const Duration round_trip : {40ms, 100ms, 200ms, 400ms, 600ms}) {

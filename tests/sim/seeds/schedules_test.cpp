@@ -35,6 +35,31 @@ TEST(Seeds, WithAHiccupSoonAfterALongerFaultKeepEveryPromise) { expect_sound(913
 /// Only a handshake can carry the notice of a loss.
 TEST(Seeds, WithAPathThatSwallowsInSeveralWaysKeepEveryPromise) { expect_sound(18123); }
 
+/// Acknowledgements wait behind records, or a tile's announcement is held up.
+TEST(Seeds, ThatWereOnceKnownIssuesKeepEveryPromise) {
+  for (const int seed : {3815, 12'143, 17'678, 41'034'944, 41'048'076, 41'057'344})
+    expect_sound(seed);
+}
+
+/// The ranks have two sockets for trials, and a detour dies or both ends search at once.
+TEST(Seeds, WithSearchesThatAreShortOfSocketsLoseNoPeer) {
+  for (const int seed : {72'039'715, 72'046'390, 72'079'355, 72'084'938})
+    expect_sound(seed, Scale::flows);
+}
+
+/// A tile's dial makes way for a better route late in a trouble, and the sender is told.
+TEST(Seeds, WithADialThatMakesWayLoseNoPeer) { expect_sound(72'008'554, Scale::flows); }
+
+/// The call of a readmission that has failed arrives after the notice of that failure.
+TEST(Seeds, WithALateCallOfAFailedReadmissionHangNothing) {
+  expect_sound(73'010'320, Scale::flows);
+}
+
+/// The path is cut as soon as a rank that has revoked a channel is readmitted.
+TEST(Seeds, WithACutRightAfterAReadmissionLoseNoRevocation) {
+  for (const int seed : {73'006'693, 73'077'298}) expect_sound(seed, Scale::flows);
+}
+
 class LargeSchedules : public testing::TestWithParam<int> {};
 
 TEST_P(LargeSchedules, KeepEveryPromise) { expect_sound(GetParam(), Scale::large); }
