@@ -46,3 +46,14 @@ What helped was better knowledge of progress, in [three](bugs/verdict-01-acknowl
   Failing in time would break that. StarPU's late failure of a handle that is not ready has no such reason.
 - **Small messages behind a large one at a subscription.** A message as large as the limit fits only when nothing else is held. If small ones may always
   pass, it never arrives. If it is let in regardless, the limit is broken. So they must wait for as long as the program holds the room.
+
+## Later attempts that did not ship
+
+| Attempt | Result |
+|---|---|
+| The earliest verdict at 6.6 s again | Of 134 seeds that had failed, 60 still did, against 79. But two `FalseLoss` scripts lost a healthy peer |
+| [Two failures decide among busy hosts too](patches/two-failures-among-busy-hosts.patch) | With a turn every 0.2, 0.3 and 0.5 s, a tile's error took 9.5, 12.4 and 21 s, against 11.5, 14.8 and 44. It is still late, and needs less evidence where healthy peers are lost most |
+| [A trial among busy hosts starts the clock afresh](patches/busy-trials-restart-the-clock.patch) | A dozen detours at once lost a peer in 1 of 18 runs, against 4. By reading, a call back that passes would then delay the error of a path that drops large packets |
+| A tile's clock keeps an earlier trouble of its announcements | 77 of those seeds failed, against 79 |
+
+Both patches were measured on top of [the first rule for long paths](bugs/paths-02-long-paths.md).

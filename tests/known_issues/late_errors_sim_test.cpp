@@ -94,6 +94,16 @@ TEST(LateError, NotInAnOldProcessThatNoRankCalls) {
   }
 }
 
+/// It takes 8.5 s, which leaves a busy host less than the usual 2 s to spare.
+TEST(LateError, NotOnALongPathThatDropsLargePackets) {
+  const KnownIssue issue(late);
+  Script script({.physics = {.latency = 150ms}, .warm_up = 3s});
+  script.swallow(0, 1, 40s, 1500);
+  const Transfer transfer = script.transfer(0, 1, 4000);
+  script.run_for(10s);
+  EXPECT_TRUE(transfer.send.done) << "it is pending after 10 s";
+}
+
 /// Two dials and their first answers take over 10 s.
 TEST(LateError, NotForATileOnARoundTripOfOverASecond) {
   const KnownIssue issue(late);

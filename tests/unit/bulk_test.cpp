@@ -95,7 +95,7 @@ TEST(BulkWaiting, ForRecordsIsNoPartOfAHiccupAfterTheLastChunk) {
   BulkRig rig(2);
   rig.run_for(5s);
   EXPECT_TRUE(delivers(rig, rig.start(sender, receiver, tile_bytes)));
-  rig.host(receiver).bulk.note_held_up(sender, {4900ms, true, true});
+  rig.host(receiver).bulk.note_held_up(sender, 4900ms, true);
   auto& message = rig.start(sender, receiver, tile_bytes);
   rig.reset_connections();
   rig.dials = BulkRig::Dials::fail;

@@ -15,7 +15,7 @@ void StallTimer::note_fault(const Fault& fault, Time now) {
   if (fault.attempts == 0) return;
   if (fault.round_trip > Duration::zero()) {
     note_unanswered(fault);
-    note_lost_connection(now);
+    replaced_at_ = std::min(replaced_at_, now);
   }
   last_attempt_ = fault.attempt_began;
   last_fault_at_ = now;
@@ -25,7 +25,6 @@ void StallTimer::note_fault(const Fault& fault, Time now) {
 
 void StallTimer::note_unanswered(const Fault& overdue) {
   if (overdue.attempt_began < replaced_at_) return;
-  note_trouble(overdue.happened_at);
   failed_again_at_ = std::max(failed_again_at_, overdue.attempt_began);
   round_trip_ = std::max(round_trip_, overdue.round_trip);
 }
@@ -53,13 +52,10 @@ bool StallTimer::review(Time now, Time silent_since, const Config& config, Time 
     lasting_at_ = std::max(lasting_at_, last_fault_at_);
   if (silent_since <= now - 66 * config.tick() && now >= telling_from(config)) lasting_at_ = now;
 
-  const Duration spent = time_spent(now, owed_since, config);
-  if (awaits_a_trial(now) && spent + round_trip_ < 96 * config.tick() &&
-      spent < repair_ends * config.tick())
-    return false;
-  if (has_failed_twice(now, spent, config)) return true;
   const Duration age = now - started_at_;
+  if (awaits_a_trial(now) && age < repair_ends * config.tick()) return false;
   if (now < next_step_by_ && age < repair_ends * config.tick()) return false;
+  if (has_failed_twice(now, owed_since, config)) return true;
   if (age < verdict_is_due * config.tick()) {
     // The time that is left for bad luck after a hiccup has been spent on waiting before it.
     return owed_since <= now - verdict_is_due * config.tick() && keeps_failing() &&
@@ -75,22 +71,17 @@ bool StallTimer::review(Time now, Time silent_since, const Config& config, Time 
          is_recent(lasting_at_, now, config);
 }
 
-/// A long path leaves no time for three attempts, so a replacement that fails too must do.
-bool StallTimer::has_failed_twice(Time now, Duration spent, const Config& config) const {
-  if (round_trip_ < config.long_round_trip() ||
+/// A long path leaves no time for three attempts. So a replacement that fails too must do, if it
+/// was opened after any hiccup would have ended.
+bool StallTimer::has_failed_twice(Time now, Time owed_since, const Config& config) const {
+  if (round_trip_ < config.long_round_trip() || failed_again_at_ < telling_from(config) ||
       !is_recent(failed_again_at_, now - 4 * round_trip_, config))
     return false;
+  // The peer's own records, or the first dial, may have hidden the start of the trouble.
+  const Duration spent =
+      now - std::clamp(owed_since, started_at_ - 20 * config.pace(), started_at_);
   if (spent < verdict_is_due * config.tick()) return false;
-  // A tile's sender has waited for half a round trip longer, and hears of the verdict as much
-  // later.
-  return spent + round_trip_ >= repair_ends * config.tick() ||
-         (keeps_failing() && failed_again_at_ >= telling_from(config));
-}
-
-Duration StallTimer::time_spent(Time now, Time owed_since, const Config& config) const {
-  if (round_trip_ < config.long_round_trip()) return now - started_at_;
-  const Time earliest = started_at_ - 20 * config.pace() - 8 * round_trip_;
-  return now - std::clamp(owed_since, earliest, started_at_);
+  return keeps_failing() || spent + round_trip_ >= repair_ends * config.tick();
 }
 
 bool StallTimer::outlasts_the_default(Time now, const Config& config) const {

@@ -44,8 +44,6 @@ class StallTimer {
   }
 
   void note_fault(const Fault& fault, Time now);
-  /// Any connection that is opened from then on is a replacement.
-  void note_lost_connection(Time at) { replaced_at_ = std::min(replaced_at_, at); }
   /// A connection has left bytes unanswered for well over its round trip.
   void note_unanswered(const Fault& overdue);
   /// A trial of another route has got one step further, on a path with that round trip.
@@ -69,8 +67,6 @@ class StallTimer {
   [[nodiscard]] Duration patience(const Config& config) const {
     return faults_ > 0 || is_lasting() ? config.retry_after() : config.redial_after();
   }
-  /// On a long path, two dials may have used up much of the time before this trouble showed.
-  [[nodiscard]] Duration time_spent(Time now, Time owed_since, const Config& config) const;
   [[nodiscard]] bool awaits_a_trial(Time now) const { return now < next_trial_step_by_; }
   [[nodiscard]] bool is_running() const { return started_at_ != never; }
   [[nodiscard]] bool is_lasting() const { return lasting_at_ != Time::min(); }
@@ -81,7 +77,7 @@ class StallTimer {
   [[nodiscard]] unsigned faults() const { return faults_; }
 
  private:
-  [[nodiscard]] bool has_failed_twice(Time now, Duration spent, const Config& config) const;
+  [[nodiscard]] bool has_failed_twice(Time now, Time owed_since, const Config& config) const;
 
   Time started_at_ = never;
   Time last_attempt_{};  ///< When the last one that failed began.

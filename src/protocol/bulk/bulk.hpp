@@ -22,7 +22,9 @@ class Bulk {
   Supplier& supplier() { return supplier_; }
 
   void set_suspected(Rank peer, bool is_suspected) { judge_.set_suspected(peer, is_suspected); }
-  void note_held_up(Rank peer, const HoldUp& hold_up) { judge_.note_held_up(peer, hold_up); }
+  void note_held_up(Rank peer, Duration age, bool was_trouble) {
+    judge_.note_held_up(peer, age, was_trouble);
+  }
 
   /// Only on the loop that the socket reports to.
   void handle_socket(Token token, bool readable, bool writable) {

@@ -27,15 +27,11 @@ void StallJudge::set_suspected(Rank peer, bool is_suspected) {
   }
 }
 
-void StallJudge::note_held_up(Rank peer, const HoldUp& hold_up) {
-  const Time since = now() - hold_up.age;
+void StallJudge::note_held_up(Rank peer, Duration age, bool was_trouble) {
+  const Time since = now() - age;
   const Span* const earlier = hold_up_before(peer, since);
-  Span span = earlier != nullptr ? *earlier : Span{since, now()};
-  span.since = std::min(span.since, since);
-  span.until = now();
-  span.troubled_since = hold_up.was_trouble && hold_up.is_quick ? since : never;
-  if (hold_up.was_trouble) span.repaired_at = now();
-  held_up_[peer] = span;
+  held_up_[peer] = {earlier != nullptr ? std::min(earlier->since, since) : since, now(),
+                    was_trouble ? since : never};
 }
 
 const StallJudge::Span* StallJudge::hold_up_before(Rank peer, Time time) const {
@@ -64,19 +60,13 @@ void StallJudge::note_fault(Rank peer, StallTimer& timer, const Fault& fault, Ti
 
 void StallJudge::review(const Transfer& transfer, StallTimer& timer, Time owed_since,
                         Time served_at, std::string_view last_fault) {
-  if (const Span* const hold_up = hold_up_before(transfer.peer, owed_since)) {
-    const bool follows_repair =
-        hold_up->repaired_at > std::max(served_at, owed_since - config_.connect_timeout());
+  if (const Span* const hold_up = hold_up_before(transfer.peer, owed_since))
     owed_since = std::min(owed_since, std::max(hold_up->since, served_at));
-    if (follows_repair) timer.note_lost_connection(owed_since);
-  }
   const auto suspect = suspects_.find(transfer.peer);
   const bool is_due = timer.review(now(), suspect == suspects_.end() ? never : suspect->second,
                                    config_, owed_since);
   if (!is_due && !timer.outlasts_the_default(now(), config_)) return;
-  std::string why = describe_tile_stall(
-      timer.time_spent(now(), owed_since, config_),
-      timer.faults() == 0 && suspect == suspects_.end() ? overtaken : last_fault);
+  std::string why = describe_tile_stall(now() - timer.started_at(), last_fault);
   // The operation lives until a later notice releases it. If it has been decided meanwhile, its
   // session may have ended, and the verdict must not fall on the next.
   host_.tell_engine([operation = transfer.operation, peer = transfer.peer, is_due,

@@ -9,13 +9,6 @@
 
 namespace landfall::protocol {
 
-/// What a sender has said of the wait of its announcements.
-struct HoldUp {
-  Duration age;
-  bool was_trouble;  ///< It took a new connection to end it.
-  bool is_quick;     ///< That connection's handshake was.
-};
-
 /// Gives the Puller's StallTimers a clock and the engine's suspicions, and reports their verdicts.
 class StallJudge {
  public:
@@ -31,7 +24,7 @@ class StallJudge {
   void handle_tick();
   /// The peer's announcements have been held up until now. If its tiles fail as soon as they are
   /// pulled, they have been owed since then, and a trouble is still the same one.
-  void note_held_up(Rank peer, const HoldUp& hold_up);
+  void note_held_up(Rank peer, Duration age, bool was_trouble);
   /// The sender hears of it too, once attempts keep failing. Its last chunk came at `served_at`.
   void note_fault(Rank peer, StallTimer& timer, const Fault& fault, Time served_at,
                   std::string_view why);
@@ -45,8 +38,7 @@ class StallJudge {
   struct Span {
     Time since;
     Time until;
-    Time troubled_since = never;
-    Time repaired_at = Time::min();
+    Time troubled_since;
   };
 
   /// Null unless one lasted until about `time`.

@@ -181,11 +181,11 @@ void Links::report_hold_up(Peer& peer, Time since, bool was_trouble) {
 
 void Links::take_hold_up(const Peer& peer, std::int32_t held_up_ms) {
   // Between slow hosts, a tile needs the whole of a hiccup's time to get going.
-  const HoldUp hold_up{.age = std::chrono::abs(1ms * held_up_ms),
-                       .was_trouble = held_up_ms > 0,
-                       .is_quick = peer.link->first_round_trip <= 2 * context_.config.pace()};
-  context_.host.tell_bulk(
-      [=, rank = peer.rank()](Bulk& bulk) { bulk.note_held_up(rank, hold_up); });
+  const bool was_trouble =
+      held_up_ms > 0 && peer.link->first_round_trip <= 2 * context_.config.pace();
+  context_.host.tell_bulk([=, rank = peer.rank()](Bulk& bulk) {
+    bulk.note_held_up(rank, std::chrono::abs(1ms * held_up_ms), was_trouble);
+  });
 }
 
 void Links::ask_for_arrivals(Peer& peer) {

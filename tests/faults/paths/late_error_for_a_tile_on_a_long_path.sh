@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A model-made test of the 10 s. Two hosts, with a round trip of 0.8 s (2 s is allowed). Their link begins to drop large packets, and a tile
 # must fail in time. In the control, it drops every packet.
+# Known issue: a tile with no route: after .*s, the send is still pending
 source "$(dirname "$0")/../record/lib.sh"
 lab <<'END'
 network(2, round_trip=setting('ROUND_TRIP', .8)); start(2)

@@ -1,6 +1,8 @@
 #!/usr/bin/env bash
 # A model-made test of the 10 s, on six separate jobs of three hosts, since timing matters. Links carry 100 kbit/s, and no packet of over 1,000
 # bytes reaches rank 1. Rank 0 sends it two records, which must fail in time. Rank 1 sends one back every 2 s. The control has fast links.
+# Known issue: sends with no route were pending after 10 s
+# Rare: it takes a record that comes back just as the first connection is replaced
 source "$(dirname "$0")/../record/lib.sh"
 lab <<'END'
 network(18)
