@@ -12,6 +12,8 @@ using Answer = std::optional<std::string>;
 constexpr std::size_t most_pieces = 1024;
 constexpr std::size_t most_bytes = 2 << 20;
 constexpr std::size_t fewest_bytes = 4 << 10;
+/// So many candidates are all greeted at once.
+constexpr std::size_t few = 8;
 /// In place of a number of bytes.
 constexpr std::uint64_t unknown = Copies::refused - 1;
 
@@ -36,7 +38,6 @@ bool Bequest::run() {
   using enum Candidate::State;
   find_candidates();
   // If these are stopped, their time runs from now.
-  constexpr std::size_t few = 8;
   if (!items_.empty()) greet(candidates_.size() <= few ? few : 2);
   ask_who_leaves();
   rule_out_leavers();
@@ -95,9 +96,14 @@ void Bequest::ask_who_leaves() {
     const Process lowest = found->second;
     if (lowest.session == 0 || lowest.is_suspected) continue;
 
-    for (Candidate& candidate : candidates_) {
-      if (candidate.member.life == lowest.member.life && !items_.empty()) greet(candidate);
-    }
+    const auto asked = std::ranges::find(candidates_, lowest.member.life,
+                                         [](const Candidate& each) { return each.member.life; });
+    if (asked != candidates_.end() && !items_.empty()) greet(*asked);
+    // A few can all ask each other, so they need not wait for one that seems to be stopped.
+    const auto is_futile = [&] {
+      return candidates_.size() <= few && asked != candidates_.end() &&
+             asked->state == Candidate::State::greeted && trip_.age() >= trip_.timeout() / 10;
+    };
     const auto has_ended = std::make_shared<bool>();
     for (const auto& [ask, until] : {std::pair(Heir::Ask::who_leaves, patience),
                                      std::pair(Heir::Ask::who_leaves_now, limit)}) {
@@ -106,7 +112,9 @@ void Bequest::ask_who_leaves() {
         *has_ended = true;
         if (answer && heir_.note_leavers(*answer)) *is_known = true;
       });
-      while (!*has_ended && trip_.age() < until) trip_.wait();
+      for (; !*has_ended && trip_.age() < until; trip_.wait()) {
+        if (is_futile()) return;
+      }
     }
   }
 }

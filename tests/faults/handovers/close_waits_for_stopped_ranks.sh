@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # M14: a model-made test. Of 4 ranks that have saved in memory, rank 0 is stopped (control: none is),
 # and rank 2 closes.
+# Busy: it times a close that works on hundreds of MB.
 source "$(dirname "$0")/../saves/lib.sh"
 build leavers
 start log -n 4 -- ./leavers stay bytes=100000000

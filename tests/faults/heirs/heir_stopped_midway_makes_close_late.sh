@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # M14: a model-made test. Of two ranks that have saved in memory, rank 1 closes. Rank 0 is stopped (control: it is not) in
 # the 2 s for which rank 1 waits to hear who else leaves.
+# Busy: it times a close that works on hundreds of MB.
 source "$(dirname "$0")/../saves/lib.sh"
 build ../handovers/leavers
 start log -n 2 -- ./leavers stay bytes=100000000
