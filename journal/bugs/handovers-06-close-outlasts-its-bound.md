@@ -16,7 +16,8 @@ that all time out together, `close` still took 7.3 s with 16 of 32 ranks stopped
 With eight scripts and other tests on four cores, it failed 1 of 20 runs with 7.6 s, and
 `heir_stopped_midway_makes_close_late.sh` 1 of 20 with 6.82 s. Neither run was traced. The first spent
 3 s on the stopped lowest rank before 400 MB began to move, which a small job now cuts to 0.6 s. Both
-time work on hundreds of MB, and so are now marked as busy.
+time work on hundreds of MB, and so are now marked as busy. After that, the first still took up to
+13.6 s on cores shared with far more work, where other scripts were also several times slower than usual.
 
 **Cost.** Farewells get what is left of the limit, and 0.4 s at least. With no handover they get 6.6 s,
 since the tick that ended them at 6.8 s could come 0.1 s late. Images that are still moving are waited

@@ -96,6 +96,12 @@ void Courier::Trip::look_at_processes() {
         std::map<Rank, Process> processes;
         if (engine.sessions().end_cause()) return processes;
         for (const protocol::Peer& peer : engine.peers()) {
+          // A replacement's `join` may have returned before it has introduced itself here.
+          const wire::Member& newest = engine.sessions().newest_process_of(peer);
+          if (newest.life != peer.member.life) {
+            if (!newest.is_vacancy()) processes[peer.rank()] = {newest};
+            continue;
+          }
           if (peer.member.is_vacancy() || peer.has_left) continue;
           const auto met = members_.find(peer.rank());
           const bool has_met = met != members_.end() && met->second == peer.member.generation;

@@ -80,6 +80,9 @@ class Sessions final : public Connector::Client {
     if (!is_closing()) handovers_ = std::move(handovers);
   }
 
+  /// The newest that is known, even one that is still joining, or else a vacancy.
+  [[nodiscard]] const wire::Member& newest_process_of(const Peer& peer) const;
+
   /// `close` has taken `time_spent` already, which counts towards its limit.
   void begin_closing(Duration time_spent = {});
   /// The process is exiting. From now on nothing is received, confirmed or queued, and no send
@@ -139,6 +142,7 @@ class Sessions final : public Connector::Client {
   std::shared_ptr<const PeerEventHandler> handler_;
   std::array<Rank, 4> counts_{};  ///< Of each state but `live`.
   Handovers handovers_;
+  std::map<Rank, wire::Member> joiners_;  ///< The newest replacements that have sent a fence.
   CauseRef end_cause_;
   Time closing_since_ = never;
   std::string shortage_;  ///< Why a connection could last not be opened or accepted.

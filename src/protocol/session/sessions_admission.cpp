@@ -107,6 +107,12 @@ wire::Letter Sessions::answer_handover(const wire::Greeting& greeting, wire::Gre
   return {answer};
 }
 
+const wire::Member& Sessions::newest_process_of(const Peer& peer) const {
+  const auto joiner = joiners_.find(peer.rank());
+  return joiner != joiners_.end() && joiner->second.supersedes(peer.member) ? joiner->second
+                                                                            : peer.member;
+}
+
 std::string Sessions::members() {
   std::string bytes;
   for (const Peer& peer : context_.peers)
@@ -154,6 +160,8 @@ Verdict Sessions::judge_fence(const wire::Greeting& greeting) {
   if (!sender.is_changed()) return Verdict::wrong_peer;
   // The report comes only after the answer. With this, one call is enough for a lone replacement.
   learn(wire::vacancy_behind(sender));
+  if (sender.supersedes(newest_process_of(context_.peer(sender.rank))))
+    joiners_[sender.rank] = sender;
   if (request == wire::FenceRequest::introduction) learn(sender);
   if (request == wire::FenceRequest::call_back) {
     for (const wire::Endpoint& at : wire::endpoints_of(sender, context_.self().member))
