@@ -334,4 +334,5 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 ## The fixes of 0.5
 
 - [One keeper](one-keeper.md) and [a job's status](job-status.md)
+- [One rule for leaving](one-rule-for-leaving.md), [closures without a wait](closures-without-a-wait.md) and [StarPU's barriers](starpu-barriers.md)
 - [Checks of 0.5](checks-of-0.5.md), and the [reports of each test](finds)

@@ -35,6 +35,21 @@ static void ended_send(int is_control) {
   starpu_data_unregister(late);
 }
 
+static void unawaited_send(int is_control) {
+  int value = rank;
+  starpu_data_handle_t handle = handle_of(&value);
+  starpu_mpi_req request = NULL;
+  if (rank == 0) {
+    starpu_mpi_issend(handle, &request, 1, 1, MPI_COMM_WORLD);
+    usleep(is_control ? 1000000 : 50000);
+    starpu_mpi_barrier(MPI_COMM_SELF);
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == 0) starpu_mpi_wait(&request, MPI_STATUS_IGNORE);
+  if (rank == 1) starpu_mpi_recv(handle, 0, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  starpu_data_unregister(handle);
+}
+
 // Two ranks send a result, and rank 0 takes only rank 1's, once both are there.
 static void spare_result(int is_control) {
   int value = rank;
@@ -54,7 +69,10 @@ int main(int count, char** arguments) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (starpu_mpi_init_conf(NULL, NULL, 0, MPI_COMM_WORLD, NULL) != 0) return 2;
   starpu_mpi_barrier(MPI_COMM_WORLD);
-  (strcmp(arguments[1], "ended_send") == 0 ? ended_send : spare_result)(*arguments[2] != '0');
+  const int is_control = *arguments[2] != '0';
+  if (strcmp(arguments[1], "ended_send") == 0) ended_send(is_control);
+  if (strcmp(arguments[1], "unawaited_send") == 0) unawaited_send(is_control);
+  if (strcmp(arguments[1], "spare_result") == 0) spare_result(is_control);
   starpu_mpi_shutdown();
   MPI_Finalize();
   printf("rank %d is done\n", rank);

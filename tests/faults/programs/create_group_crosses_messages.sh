@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A9: a model-made test of transfers on two copies of the world in turn, after MPI_Comm_create_group.
 # CONTROL=1 calls MPI_Comm_create instead.
+# Busy: StarPU's idle workers spin.
 source "$(dirname "$0")/../adapters/lib.sh"
 build_mpi mpi_programs
 # Debian's StarPU-MPI cannot free a communicator that it has used, so there is no run to compare with.

@@ -63,6 +63,7 @@ int main(int argc, char** argv) {
   setvbuf(stdout, NULL, _IOLBF, 0);
   control = getenv("CONTROL") && atoi(getenv("CONTROL"));
   MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &provided);
+  if (getenv("HIDES_PMIX")) unsetenv("PMIX_NAMESPACE");
   MPI_Comm_rank(WORLD, &rank);
 #define CASE(name) \
   if (strcmp(argv[1], #name) == 0) name()

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A10: a model-made test of a barrier after a synchronous send and 78 MiB of plain ones on its tag.
 # CONTROL=1 sends half as much.
+# Busy: StarPU's idle workers spin.
 source "$(dirname "$0")/../adapters/lib.sh"
 build_mpi mpi_barriers
 # The manual lets a synchronous send stay pending. StarPU-MPI does not, so there is no run to compare with.
