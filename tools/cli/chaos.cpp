@@ -42,18 +42,24 @@ const std::map<std::string, chaos::FaultMix> fault_mixes{
 
 Micros micros(double seconds) { return static_cast<Micros>(seconds * chaos::second); }
 
-/// Prints the verdict, and returns whether the promises were kept.
-bool judge(const Arguments& arguments, const std::vector<std::string>& bad_endings, bool keeps) {
+int status_of(const chaos::Verdict& verdict) {
+  constexpr int inconclusive = 3;
+  if (verdict.violations() > 0) return EXIT_FAILURE;
+  return verdict.unjudged_waits > 0 ? inconclusive : EXIT_SUCCESS;
+}
+
+/// Prints the verdict, and returns the exit status.
+int judge(const Arguments& arguments, const std::vector<std::string>& bad_endings, bool keeps) {
   const auto history = chaos::History::read(arguments.records);
   chaos::Verdict verdict = chaos::judge(history, arguments.leeway);
   for (const std::string& ending : bad_endings) verdict.breaches["clean_exit"].add(0, ending);
   auto report = to_json(history, verdict);
   if (arguments.soak) report["trend"] = trend(history);
-  if (keeps || verdict.violations() > 0) report["records"] = arguments.records.string();
+  if (keeps || status_of(verdict) != EXIT_SUCCESS) report["records"] = arguments.records.string();
   fmt::print("{}", arguments.json
                        ? report.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + '\n'
                        : chaos::summary(report));
-  return verdict.violations() == 0;
+  return status_of(verdict);
 }
 
 /// Chooses what the user has left open, and makes the folder for the records.
@@ -96,7 +102,7 @@ void run(Arguments arguments) {
   const auto bad_endings = run_with_faults(
       arguments.ranks, arguments.load,
       fault_mixes.at(arguments.soak ? "restarts" : arguments.faults), arguments.records);
-  exit_with(judge(arguments, bad_endings, keeps) ? EXIT_SUCCESS : EXIT_FAILURE);
+  exit_with(judge(arguments, bad_endings, keeps));
   if (!keeps) remove_all(arguments.records);
 }
 
@@ -142,7 +148,7 @@ void add_check_command(CLI::App& chaos, Arguments& arguments) {
   command.add_flag("--json", arguments.json, "Print one JSON object");
   command.callback([&arguments] {
     arguments.leeway.clock_error_us = micros(arguments.clock_error_ms / 1000);
-    exit_with(judge(arguments, {}, true) ? EXIT_SUCCESS : EXIT_FAILURE);
+    exit_with(judge(arguments, {}, true));
   });
 }
 

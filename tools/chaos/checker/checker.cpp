@@ -35,6 +35,7 @@ Verdict judge(const History& history, Leeway leeway) {
         check_deadlines, check_hangs, check_stalls, check_losses, check_lives}) {
     check(inquiry);
   }
+  inquiry.verdict.unjudged_waits += inquiry.unjudged.size();
   return std::move(inquiry.verdict);
 }
 

@@ -36,16 +36,34 @@ class DeadlineCheck {
     }
     const bool has_steps =
         is_collective(operation) || operation.kind == Call::get || (operation.style & offered) != 0;
-    check_outages(posted, has_steps ? cause_queued_us(end_us) : end_us);
+    const Micros judged_us = has_steps ? cause_queued_us(end_us) : end_us;
+    const Wait wait = longest_wait(posted, judged_us);
+    judge_wait(posted, wait);
+    if (judged_us < end_us && !is_too_long(wait) && is_too_long(longest_wait(posted, end_us)))
+      inquiry_.unjudged.insert(&operation);
   }
 
  private:
+  /// For a peer that could not answer.
+  struct Wait {
+    Micros length_us = 0;
+    Rank peer = 0;
+  };
+
+  [[nodiscard]] bool is_too_long(Wait wait) const {
+    return wait.length_us > inquiry_.timeline.deadline_us() + inquiry_.clock_error_us;
+  }
+
   /// A collective, a get or an offer ends in a step that the worker runs. If the worker was late,
-  /// this is when the step that it ran at `time_us` may have entered its queue.
+  /// this is when the step that it ran at `time_us` may have entered its queue, plus any time for
+  /// which the worker slept since.
   [[nodiscard]] Micros cause_queued_us(Micros time_us) const {
     const auto turn = std::ranges::lower_bound(life_.turns, time_us, {}, &Turn::end_us);
     const bool was_late = turn != life_.turns.end() && turn->start_us <= time_us && turn->is_late();
-    return was_late ? turn->recorded_us : time_us;
+    if (!was_late) return time_us;
+    std::vector<Span> behind = inquiry_.timeline.lateness(life_);
+    append(behind, pauses_);
+    return turn->recorded_us + time_outside(joined(behind), turn->recorded_us, time_us);
   }
 
   /// Loss is mutual: a peer that has lost this process answers nothing more, whatever the network.
@@ -132,9 +150,8 @@ class DeadlineCheck {
            });
   }
 
-  void check_outages(Posted posted, Micros end_us) {
-    Micros waited_us = 0;
-    Rank awaited = 0;
+  [[nodiscard]] Wait longest_wait(Posted posted, Micros end_us) const {
+    Wait longest;
     for (const Rank peer : known_ranks_in(posted->peers)) {
       const bool has_other_sources = (posted->style & standing) != 0;
       for (const Outage& outage : outages_[peer]) {
@@ -148,22 +165,25 @@ class DeadlineCheck {
         const Micros wait_us = time_outside(has_other_sources ? not_awaiting_[peer] : pauses_,
                                             std::max(posted->posted_us, outage.start_us),
                                             std::min({end_us, outage.end_us, over_us}));
-        if (wait_us > waited_us) std::tie(waited_us, awaited) = std::pair(wait_us, peer);
+        if (wait_us > longest.length_us) longest = {wait_us, peer};
       }
     }
+    return longest;
+  }
+
+  void judge_wait(Posted posted, Wait wait) {
     const auto account = [&] {
       return fmt::format("it waited {:.2f} s for rank {}, which could not answer",
-                         in_seconds(waited_us), awaited);
+                         in_seconds(wait.length_us), wait.peer);
     };
-    if (waited_us > inquiry_.timeline.deadline_us() + inquiry_.clock_error_us) {
-      inquiry_.violation("error_deadline", posted, account());
-    }
+    if (is_too_long(wait)) inquiry_.violation("error_deadline", posted, account());
     Verdict& verdict = inquiry_.verdict;
     const bool reports_failure =
         blames_peer(*posted.operation) ||
         (is_collective(*posted.operation) && posted->code == ErrorCode::revoked);
-    if (reports_failure && (posted->style & offered) == 0 && waited_us > verdict.slowest_error_us) {
-      verdict.slowest_error_us = waited_us;
+    if (reports_failure && (posted->style & offered) == 0 &&
+        wait.length_us > verdict.slowest_error_us) {
+      verdict.slowest_error_us = wait.length_us;
       verdict.slowest_error = fmt::format("{}: {}", inquiry_.describe(posted), account());
     }
   }

@@ -35,7 +35,7 @@ class HangCheck {
     append(spans, waits_for_workers(posted));
     const Micros own_us = time_outside(joined(spans), posted->posted_us, end_us);
     if (own_us <= limit_us) {
-      ++inquiry_.verdict.unjudged_waits;
+      inquiry_.unjudged.insert(posted.operation);
       return;
     }
     inquiry_.violation("no_hang", posted,
@@ -52,14 +52,13 @@ class HangCheck {
   }
 
   [[nodiscard]] std::vector<Span> waits_for_workers(Posted posted) const {
+    if (is_for_a_service(*posted.operation)) return waits_.turns_awaited(posted);
     // If its other half is cancelled, it waits for its own worker's cancel.
     const Micros met_us = posted->tolerated == ErrorCode::cancelled ? never : waits_.met_us(posted);
     std::vector<Span> spans;
     for (const Life& life : inquiry_.history.lives) {
       if (&life != posted.life && !has(awaited_ranks(posted), life.rank)) continue;
-      for (const Span& span : inquiry_.timeline.lateness(life)) {
-        if (span.start_us < met_us) spans.push_back({span.start_us, std::min(span.end_us, met_us)});
-      }
+      append(spans, within(inquiry_.timeline.lateness(life), posted->posted_us, met_us));
     }
     return spans;
   }

@@ -5,6 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include <set>
+
 #include "chaos/checker/checker.hpp"
 #include "chaos/checker/timeline.hpp"
 
@@ -60,6 +62,8 @@ class Inquiry {
   const Micros clock_error_us;
   const std::uint64_t slowest_bytes_per_second;
   absl::flat_hash_map<MessageId, Posted> sends;
+  /// Operations that would break a rule but for a late worker.
+  std::set<const Operation*> unjudged;
   Verdict verdict;
 
  private:

@@ -32,6 +32,15 @@ Micros time_outside(const std::vector<Span>& spans, Micros start_us, Micros end_
   return outside_us;
 }
 
+std::vector<Span> within(const std::vector<Span>& spans, Micros start_us, Micros end_us) {
+  std::vector<Span> parts;
+  for (const Span& span : spans) {
+    const Span part{std::max(start_us, span.start_us), std::min(end_us, span.end_us)};
+    if (part.start_us < part.end_us) parts.push_back(part);
+  }
+  return parts;
+}
+
 bool overlaps(const std::vector<Span>& spans, Micros start_us, Micros end_us) {
   return std::ranges::any_of(
       spans, [&](const Span& span) { return span.start_us < end_us && start_us < span.end_us; });

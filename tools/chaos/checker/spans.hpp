@@ -20,6 +20,9 @@ std::vector<Span> joined(std::vector<Span> spans, Micros gap_us = 0);
 /// The part of the time from `start_us` to `end_us` that lies in none of the disjoint `spans`.
 Micros time_outside(const std::vector<Span>& spans, Micros start_us, Micros end_us);
 
+/// The parts of `spans` that lie between `start_us` and `end_us`.
+std::vector<Span> within(const std::vector<Span>& spans, Micros start_us, Micros end_us);
+
 bool overlaps(const std::vector<Span>& spans, Micros start_us, Micros end_us);
 
 }  // namespace landfall::chaos

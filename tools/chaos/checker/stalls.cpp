@@ -7,7 +7,6 @@
 #include <map>
 
 #include "chaos/checker/waits.hpp"
-#include "chaos/record/tags.hpp"
 
 namespace landfall::chaos {
 namespace {
@@ -57,10 +56,12 @@ class StallCheck {
                                             : timeline_.recorded_us(*receiver));
     const Micros met_us = waits_.met_us(send);
     if (met_us != never) check_wait({send, receiver, {met_us, until_us}});
-    if (send->tag != plan_tag && !is_service(send->tag)) return;
-    std::vector<Span> unready = waits_.rivals_troubles(send);
-    append(unready, timeline_.lateness(*receiver));
-    check_wait({send, receiver, {send->posted_us, std::min(met_us, until_us)}, joined(unready)});
+    if (!is_for_a_service(*send.operation)) return;
+    const std::vector<Span>& rivals = waits_.rivals_troubles(send);
+    std::vector<Span> unready = waits_.turns_awaited(send);
+    append(unready, rivals);
+    check_wait(
+        {send, receiver, {send->posted_us, std::min(met_us, until_us)}, joined(unready), rivals});
   }
 
  private:
@@ -69,6 +70,7 @@ class StallCheck {
     const Life* receiver = nullptr;
     Span span;
     std::vector<Span> unready{};  ///< When a service may have had no place for the message.
+    std::vector<Span> rivals{};   ///< The part of that which needs no late worker to explain it.
   };
 
   /// The process that held the rank when `send` was posted.
@@ -105,8 +107,13 @@ class StallCheck {
                                  : 0;
     const Micros allowed_us = finish_us + time_on_the_link_us(wait.send) + inquiry_.clock_error_us;
     const bool is_stall = quiet_us > timeline_.deadline_us() + allowed_us;
-    if (!is_stall && quiet_us <= time_for_a_detour_us(wait, fault, quiet) + allowed_us)
+    const Micros limit_us =
+        std::min(timeline_.deadline_us(), time_for_a_detour_us(wait, fault, quiet)) + allowed_us;
+    if (quiet_us <= limit_us) {
+      if (time_outside(wait.rivals, quiet.start_us, quiet.end_us) > limit_us)
+        inquiry_.unjudged.insert(wait.send.operation);
       return false;
+    }
     inquiry_.violation(
         is_stall ? "no_stall" : "takes_a_detour", wait.send,
         fmt::format("its receiver was ready, but it neither moved nor failed for {:.1f} s from {}, "

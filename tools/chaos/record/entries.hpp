@@ -117,14 +117,22 @@ struct Note {
   Happening kind{};
 };
 
-/// One pass of the worker through its queue. Only the late ones and the last are kept.
+inline constexpr Micros timely_turn_us = 100 * millisecond;
+/// The longest that the load keeps a message or an offer on purpose.
+inline constexpr Micros longest_hesitation_us = 200 * millisecond;
+
+/// One pass of the worker through its queue, or the part of one between two sleeps. Only the late
+/// ones and the last are kept.
 struct Turn {
   Micros recorded_us = 0;  ///< All completions that were queued before this are in the record.
   Micros start_us = 0;
   Micros end_us = 0;
-  enum class Kind : std::uint8_t { begun = 1 } kind{};
+  /// `resumed`: the rest of a pass that was late before its worker slept.
+  enum class Kind : std::uint8_t { begun = 1, resumed } kind{};
 
-  [[nodiscard]] bool is_late() const { return end_us - start_us > 100 * millisecond; }
+  [[nodiscard]] bool is_late() const {
+    return kind == Kind::resumed || end_us - start_us > timely_turn_us;
+  }
 };
 
 /// A larger message may have to be pulled.

@@ -99,7 +99,8 @@ std::string summary(const Json& report) {
   if (report["unjudged_waits"] != 0) {
     text += fmt::format(
         "\nToo little CPU for this load: workers were up to {:.1f} s behind, so {} long waits "
-        "cannot be judged.\nUse more cores, or lower --messages and --bytes.\n",
+        "cannot be judged.\nThis run is not a pass. Use more cores, or lower --messages and "
+        "--bytes.\n",
         report["slowest_worker_seconds"].get<double>(), report["unjudged_waits"].dump());
   }
   if (report.contains("trend")) text += '\n' + table(report["trend"]);

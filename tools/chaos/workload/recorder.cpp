@@ -31,7 +31,10 @@ void Recorder::push(Batch batch) noexcept {
 
 void Recorder::begin_turn(Micros queued_us) {
   const Micros time_us = extend_turn();
-  const Turn next{queued_us, time_us, time_us, Turn::Kind::begun};
+  open_turn({queued_us, time_us, time_us, Turn::Kind::begun});
+}
+
+void Recorder::open_turn(const Turn& next) {
   if (turn_ == nullptr || turn_->is_late()) {
     turn_ = &turns_.append(next);
   } else {
@@ -40,13 +43,15 @@ void Recorder::begin_turn(Micros queued_us) {
 }
 
 Micros Recorder::extend_turn() {
-  // A worker that does nothing for so long is not behind. It has missed a wake-up, or is blocked in
-  // a post. Those are the library's faults, so that time belongs to no turn.
-  constexpr Micros longest_step_us = 5 * second;
+  // A worker that sleeps is not behind. It has missed a wake-up, or is blocked in a post. Those are
+  // the library's faults, so that time belongs to no turn.
   const Micros time_us = now_us();
+  const Micros slept_us = sleep_meter_.step(time_us);
   if (turn_ == nullptr) return time_us;
-  if (time_us - turn_->end_us > longest_step_us)
-    turn_ = &turns_.append({turn_->recorded_us, time_us, time_us, Turn::Kind::begun});
+  if (slept_us > 0) {
+    open_turn({turn_->recorded_us, turn_->end_us + slept_us, time_us,
+               turn_->is_late() ? Turn::Kind::resumed : Turn::Kind::begun});
+  }
   turn_->end_us = time_us;
   return time_us;
 }

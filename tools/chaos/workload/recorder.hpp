@@ -6,6 +6,7 @@
 #include "chaos/record/history.hpp"
 #include "chaos/record/log.hpp"
 #include "chaos/workload/growth_watch.hpp"
+#include "chaos/workload/sleep_meter.hpp"
 #include "landfall/ready_queue.hpp"
 
 namespace landfall::chaos {
@@ -46,6 +47,7 @@ class Recorder final : public ReadyQueue {
  private:
   /// Notes that the worker is at work, and returns the time.
   Micros extend_turn();
+  void open_turn(const Turn& next);
 
   ReadyQueue& worker_;
   std::atomic<std::size_t> backlog_;
@@ -53,6 +55,7 @@ class Recorder final : public ReadyQueue {
   Log<Operation> operations_;
   Log<Sample> samples_;
   GrowthWatch growth_watch_;
+  SleepMeter sleep_meter_;
   Log<Turn> turns_;
   Turn* turn_ = nullptr;
   Micros batch_us_ = 0;

@@ -36,8 +36,8 @@ Services::Services(Context& context, const Peers& peers) : context_(context), pe
 }
 
 Micros Services::draw_hesitation() {
-  return context_.random.spread(10,
-                                context_.random.one_in(200) ? 200 * millisecond : 2 * millisecond);
+  return context_.random.spread(
+      10, context_.random.one_in(200) ? longest_hesitation_us : 2 * millisecond);
 }
 
 /// Holding the message for a while makes senders wait at the subscription's limits.
