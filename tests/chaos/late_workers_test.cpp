@@ -28,6 +28,44 @@ TEST_F(Checker, SendHangsAtASubscriptionWhoseWorkerHasCaughtUp) {
   breaks("no_hang");
 }
 
+/// Rank 1's worker is always 0.5 s behind, and a send to one of its services takes 35 s.
+class BusyService : public Checker, public testing::WithParamInterface<Tag> {
+ protected:
+  BusyService() {
+    for (int turn = 0; turn < 100; ++turn) late(1, turn * 0.5, (turn + 1) * 0.5);
+  }
+
+  void serve(Rank sender, double from, double to) {
+    const auto [send, receive] = transfer(sender, 1, from, to);
+    send.tag = receive.tag = GetParam();
+    receive.posted_us = at(to);
+    if (GetParam() != any_source_tag)
+      receive.style = GetParam() >= first_offered_tag ? offered : subscribed;
+  }
+};
+
+TEST_P(BusyService, AccountsForOnlyAFewTurns) {
+  serve(0, 5, 40);
+  breaks("no_hang");
+}
+
+TEST_P(BusyService, DoesNotAccountForASendThatARivalKeepsPassing) {
+  for (int time = 6; time < 40; ++time) serve(2, 4, time);
+  serve(0, 5, 40);
+  breaks("no_hang");
+}
+
+TEST_P(BusyService, AccountsForTheMessagesAhead) {
+  for (int time = 6; time < 40; ++time) serve(0, 4, time);
+  serve(0, 5, 40);
+  passes();
+  EXPECT_GT(verdict().unjudged_waits, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Checker, BusyService,
+                         testing::Values(plan_tag, subscribed_tag, any_source_tag,
+                                         first_offered_tag));
+
 TEST_F(Checker, KilledProcessIsTimedAsFarAsItsWorkerGot) {
   kill(1, 9);
   note(0, Happening::lost, 1, 9.5);
@@ -48,6 +86,7 @@ TEST_F(Checker, CollectivesErrorMayWaitForOneTurnOfItsWorker) {
   breaks("error_deadline");
   late(0, 16, 25);
   passes();
+  EXPECT_EQ(verdict().unjudged_waits, 1);
   late(0, 25, 30);
   post(0, Call::collective, 1, 10, 26, ErrorCode::peer_lost);
   breaks("error_deadline");

@@ -21,20 +21,20 @@ class Recording : public testing::Test {
   Recorder recorder{files, unused_worker, 0};
 };
 
-TEST_F(Recording, KeepsALateTurnButNotTheTimeOfABlockedWorker) {
+TEST_F(Recording, KeepsALateTurnButNotTheTimeOfASleepingWorker) {
   recorder.begin_turn(1);
-  std::this_thread::sleep_for(110ms);
+  for (const Micros end_us = now_us() + second; now_us() < end_us;) std::this_thread::yield();
   recorder.begin_turn(2);
-  const Micros blocked_us = now_us() + second;
-  std::this_thread::sleep_for(5010ms);
+  const Micros asleep_us = read_log<Turn>(files.turns).back().end_us + 200 * millisecond;
+  std::this_thread::sleep_for(3s);
   recorder.begin_turn(3);
 
   const auto turns = read_log<Turn>(files.turns);
   ASSERT_GE(turns.size(), 2);
   EXPECT_TRUE(turns.front().is_late());
+  EXPECT_EQ(turns.front().recorded_us, 1);
   EXPECT_EQ(turns.back().recorded_us, 3);
-  for (const Turn& turn : turns)
-    EXPECT_FALSE(turn.start_us < blocked_us && blocked_us < turn.end_us);
+  for (const Turn& turn : turns) EXPECT_FALSE(turn.start_us < asleep_us && asleep_us < turn.end_us);
 }
 
 TEST_F(Recording, ShowsThatATilesBufferFills) {

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "chaos/record/history.hpp"
+#include "chaos/record/log.hpp"
 #include "launch/command.hpp"
 #include "launch/system.hpp"
 #include "tests/support/temporary_folder.hpp"
@@ -28,6 +30,30 @@ TEST(Chaos, FaultsOfSingleConnectionsHitPacketsAndKeepThePromises) {
   EXPECT_GT(report["operations"], 1000);
   EXPECT_THAT(launch::contents_of(folder.path() / "faults.json"),
               testing::ContainsRegex("; [1-9][0-9]* packets hit"));
+}
+
+TEST(Chaos, RunWithAnUnjudgedWaitIsNoPass) {
+  const test::TemporaryFolder folder;
+  const IncarnationFiles files(folder.path(), 0, 0);
+  write_faults(faults_file(folder.path()), {});
+  const Log<Sample> samples(files.samples);
+  Log<Note> notes(files.notes);
+  for (const Happening kind : {Happening::started, Happening::joined})
+    notes.append({.at_us = second, .kind = kind});
+  for (const Happening kind : {Happening::closing, Happening::closed})
+    notes.append({.at_us = 40 * second, .order = 2, .kind = kind});
+  Log<Operation>(files.operations)
+      .append({.posted_us = 2 * second,
+               .ready_us = 30 * second,
+               .order = 1,
+               .completions = 1,
+               .kind = Call::on_room});
+  Log<Turn>(files.turns).append({second, second, 30 * second, Turn::Kind::begun});
+
+  const std::string said = launch::run_command(
+      {"sh", "-c", R"("$0" chaos check "$1"; echo status $?)", LANDFALL_COMMAND, folder.path()});
+  EXPECT_THAT(said, testing::HasSubstr("not a pass"));
+  EXPECT_THAT(said, testing::HasSubstr("status 3"));
 }
 
 TEST(Chaos, DeadLinksFailNothing) {

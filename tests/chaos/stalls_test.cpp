@@ -68,7 +68,10 @@ TEST_F(Checker, MessageForAServiceSitsOutAFault) {
     breaks("no_stall");
   }
   late(1, 12, 20);
+  breaks("no_stall");
+  late(1, 20, 24);
   passes();
+  EXPECT_EQ(verdict().unjudged_waits, 1);
 }
 
 TEST_F(Checker, ReadmissionThatBothHaveAskedForSitsOutAFault) {
