@@ -19,6 +19,8 @@ class [[gnu::visibility("default")]] CallScope {
   static void share_closures() noexcept { shares_closures_ = true; }
   static bool shares_closures() { return shares_closures_.load(std::memory_order_relaxed); }
 
+  static bool is_on_this_thread() { return innermost_ != nullptr; }
+
   /// `call` calls `closure`.
   template <typename Closure>
   static void call(const std::shared_ptr<Closure>& closure, const auto& call) {

@@ -7,6 +7,7 @@
 #include <memory>
 #include <new>
 #include <thread>
+#include <tuple>
 #include <type_traits>
 #include <utility>
 
@@ -143,10 +144,28 @@ class Function<void(Args...)> {
     methods_ = &methods_of<F>;
   }
 
+  /// A closure that takes its arguments by reference shares those with its tasks too.
+  struct Call {
+    explicit Call(std::shared_ptr<Function> callee, Args&&... args)
+        : function(std::move(callee)), arguments(std::forward<Args>(args)...) {}
+
+    void make() {
+      const auto pass = [this](Args&&... args) {
+        function->methods_->call(function->storage_.data(), std::forward<Args>(args)...);
+      };
+      std::apply(pass, std::move(arguments));
+    }
+
+    std::shared_ptr<Function> function;
+    std::tuple<Args...> arguments;
+  };
+
   [[gnu::noinline]] void share() {
     Function own(std::move(*this));  // A constructor that throws would not destroy it.
     place([shared = std::make_shared<Function>(std::move(own))](Args&&... args) {
-      CallScope::call(shared, [&] { (*shared)(std::forward<Args>(args)...); });
+      if (!CallScope::is_on_this_thread()) return (*shared)(std::forward<Args>(args)...);
+      const auto call = std::make_shared<Call>(shared, std::forward<Args>(args)...);
+      CallScope::call(call, [&] { call->make(); });
     });
   }
 

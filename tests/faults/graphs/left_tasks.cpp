@@ -73,13 +73,32 @@ void event(openmp::TeamQueue& team) {
   team.run(start, 3);
 }
 
+/// Each task reads the completion that its callback has taken by reference.
+void argument(openmp::TeamQueue& team) {
+  const Node node = Node::join(Options::from_environment(), team);
+  std::atomic<Tag> sum = 0;
+  std::atomic<int> left = 8;
+  const auto start = [&](const openmp::Finish& finish) {
+    for (Tag tag = 1; tag <= 8; ++tag) {
+      node.receive(0, tag, {}, [&, finish](const Completion& done) {
+#pragma omp task default(shared) if (!is_control())
+        sum += done.tag;
+        if (--left == 0) finish({});
+      });
+      node.send(0, tag, {}, ignore);
+    }
+  };
+  team.run(start, 2);
+  say("sum=%d", static_cast<int>(sum));
+}
+
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
   openmp::TeamQueue team;
-  if (std::string_view(arguments[1]) == "event") {
-    event(team);
-    return 0;
-  }
-  (std::string_view(arguments[1]) == "lease" ? lease : overdue)(team);
+  const std::string_view name = arguments[1];
+  if (name == "argument") argument(team);
+  if (name == "event") event(team);
+  if (name == "lease") lease(team);
+  if (name == "overdue") overdue(team);
 }
