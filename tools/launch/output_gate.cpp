@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 
 /// Nobody reads a pipe that stays full for so long.
 constexpr auto time_for_a_reader = 1s;
-/// The remote command holds back a standard output that stays behind the pulses for so long.
+/// The remote command holds back a stream that stays behind the other for so long.
 constexpr auto time_for_both_streams = 3s;
 // A healthy host answers soon.
 constexpr auto time_of_quick_looks = 1s;
@@ -73,11 +73,13 @@ bool OutputGate::Echo::is_worth_a_wait(const RankSet& ranks, Rank rank) try {
       grown_at.at(stream) = now;
     if (level.is_full && now - grown_at.at(stream) > time_for_a_reader) return false;
   }
-  if (ranks.last_pulse_of(rank).empty())
-    return now - std::ranges::max(grown_at) < time_for_both_streams;
-  const bool have_errors_come =
-      std::ranges::count(pipes[1].farewell->marks(pipes[1].path), Cue::echo_mark(number)) > 0;
-  return !have_errors_come || grown_at[1] - grown_at[0] < time_for_both_streams;
+  for (std::size_t stream = 0; stream < pipes.size(); ++stream) {
+    if (grown_at.at(stream) - grown_at.at(1 - stream) < time_for_both_streams) continue;
+    const auto marks = pipes[stream].farewell->marks(pipes[stream].path);
+    if (std::ranges::count(marks, Cue::echo_mark(number)) > 0) return false;
+  }
+  return !ranks.last_pulse_of(rank).empty() ||
+         now - std::ranges::max(grown_at) < time_for_both_streams;
 } catch (const std::system_error&) {
   return true;
 }
