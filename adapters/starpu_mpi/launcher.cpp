@@ -38,12 +38,7 @@ pmix_status_t publish(const std::string& key, std::string text) {
   key.copy(entries[0].key, PMIX_MAX_KEYLEN);
   entries[0].value.type = PMIX_STRING;
   entries[0].value.data.string = text.data();
-  // A launcher that is slow still has a table, in which the other ranks will look.
-  for (;;) {
-    const pmix_status_t status = LOADED(PMIx_Publish)(entries.data(), entries.size());
-    if (status == PMIX_ERR_DUPLICATE_KEY) return PMIX_SUCCESS;
-    if (status != PMIX_ERR_TIMEOUT) return status;
-  }
+  return LOADED(PMIx_Publish)(entries.data(), entries.size());
 }
 
 std::string wait_for(const std::string& key) {
