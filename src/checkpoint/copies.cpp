@@ -85,12 +85,13 @@ std::uint64_t Copies::take(const Piece& piece, std::span<const std::byte> bytes)
   if (images_.contains(piece.name)) return piece.image_bytes;
   auto found = unfinished_.find(piece.name);
   if (found == unfinished_.end()) {
+    std::uint64_t& taken = taken_bytes_[piece.name.nonce];
     // Unlike `new`, this does not have the control thread wait for memory.
     void* data = nullptr;
-    if (piece.offset > 0 || piece.image_bytes > room_bytes_ ||
+    if (piece.offset > 0 || piece.image_bytes > room_bytes_ - taken ||
         ::posix_memalign(&data, image_alignment, piece.image_bytes) != 0)
       return refused;
-    room_bytes_ -= piece.image_bytes;
+    taken += piece.image_bytes;
     Unfinished image{{data, ::free}, {static_cast<std::byte*>(data), piece.image_bytes}};
     found = unfinished_.emplace(piece.name, std::move(image)).first;
   }
@@ -113,18 +114,22 @@ void Copies::measure_room() {
   const std::uint64_t bytes = room_of_the_host();
   const std::scoped_lock lock(mutex_);
   room_bytes_ = bytes;
+  taken_bytes_.clear();
 }
 
 /// Without a limit, the last rank of a job that ends without `finish` would get every part.
-void Copies::measure_room(const Group& group, const Label& label) {
+void Copies::measure_room(const Group& group) {
   const View& view = group.view();
   const auto ranks_here = std::ranges::count(view.members(), view.host_of(view.channel().rank()),
                                              [&](Rank rank) { return view.host_of(rank); });
   const std::uint64_t share = room_of_the_host() / ranks_here;
-  std::uint64_t as_for_a_save = 0;
-  for (const auto& [name, image] : images_of(label)) as_for_a_save += image.size();
+  std::uint64_t room = share;
+  std::map<std::uint64_t, std::uint64_t> held;
+  for (const auto& [name, image] : images())
+    room = std::max(room, held[name.nonce] += image.size());
   const std::scoped_lock lock(mutex_);
-  room_bytes_ = std::max(as_for_a_save, share);
+  room_bytes_ = room;
+  taken_bytes_.clear();
 }
 
 void Copies::spread(Group& group, const Label& label, std::span<const PartId> wanted,
@@ -166,7 +171,7 @@ void Copies::spread(Group& group, const Label& label, std::span<const PartId> wa
       const auto some = std::span(names).subspan(next, std::min(most_at_once, names.size() - next));
       for (Pinned& image : fetch(group, some)) add(missing[next++], std::move(image));
     }
-    measure_room(group, label);
+    measure_room(group);
     last_step();
   });
   pairs_ = std::move(pairs);

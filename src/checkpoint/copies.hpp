@@ -39,8 +39,8 @@ class Copies {
   [[nodiscard]] Pinned find(const ImageName& name) const;
   /// Drops the images of every other checkpoint.
   void keep_only(const Label& label);
-  /// Sets how much it may take, now that it has its share of that checkpoint.
-  void measure_room(const Group& group, const Label& label);
+  /// Sets how much it may take, now that it has its share.
+  void measure_room(const Group& group);
   /// The same for a process that has no view yet.
   void measure_room();
   /// Returns how many of the image's first bytes this process now has, or `refused` if it has no
@@ -70,7 +70,9 @@ class Copies {
   mutable std::mutex mutex_;
   Images images_;
   std::map<ImageName, Unfinished> unfinished_;
+  /// For each checkpoint, since it may not be known yet which one counts.
   std::uint64_t room_bytes_ = 0;
+  std::map<std::uint64_t, std::uint64_t> taken_bytes_;  ///< By nonce.
 };
 
 }  // namespace landfall::checkpoint

@@ -52,7 +52,7 @@ void Handover::enter(const Group& group) {
   partner_ = group.rank_at(group.hosts().partner_of(group.seat()));
   for (Seat seat = 0; seat < group.sites().size(); ++seat)
     kernels_[group.rank_at(seat)] = group.sites()[seat].kernel;
-  copies_->measure_room(group, {});
+  copies_->measure_room(group);
 }
 
 void Handover::finish() {

@@ -166,9 +166,10 @@ void Protocol::save(std::uint64_t step, std::vector<SavedBlock> blocks) {
     fail(ErrorCode::invalid_argument, "`save` must come after `restore` and before `finish`");
   // Until it is known which of the two counts, neither may be dropped to make room for a third.
   if (written_) commit_written();
-  copies_->keep_only(last_);
 
   Plan plan = parts_.plan(*group_, last_, step, std::move(blocks));
+  // Only now is it sure that no member has committed a save which failed here.
+  copies_->keep_only(last_);
   require_empty(std::move(plan.dropped));
   parts_.note_planned(*group_, plan);
   folder_ ? save_in_folder(std::move(plan)) : save_in_memory(plan);

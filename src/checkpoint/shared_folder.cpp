@@ -317,6 +317,7 @@ void SharedFolder::remove_all(Group& group, const Entry& base) {
     found = survey_as_owner(group, true);
     remove_spent_bars(found);
     // The newest goes last, so that no crash leaves an older one to resume from.
+    if (!found.unreadable.empty()) throw Exception(ErrorCode::bad_checkpoint, found.unreadable);
     remove(found.outdated, Flush::yes);
     if (found.newest.number > 0) remove({found.newest}, Flush::yes);
   });
