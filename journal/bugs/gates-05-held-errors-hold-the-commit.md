@@ -5,8 +5,9 @@ line a second.
 
 **Cause.** The fix of gates-01 allowed only for a held standard output.
 
-**Fix.** The rule holds for either stream.
+**Fix.** The rule holds for either stream. With the errors in a file, a kill after the commit also failed the job, for want of
+their echo. So a host from which no pulse has come owes only one.
 
-**Test.** gates/ticking_rank_holds_final_commit.sh.
+**Test.** echoes/ticking_rank_holds_final_commit.sh and logged_errors_fail_excused_kill.sh.
 
 **Cost.** None.

@@ -57,7 +57,9 @@ bool OutputGate::is_owed_output(const RankSet& ranks, Rank rank) const {
 }
 
 bool OutputGate::Echo::is_missing(const RankSet& ranks, Rank rank) const try {
-  return restarts == ranks.restarts_of(rank) && ranks.echoes_of(rank, number) < 2 &&
+  // With no pulse, the remote command sends the standard error elsewhere.
+  const std::size_t streams = ranks.last_pulse_of(rank).empty() ? 1 : 2;
+  return restarts == ranks.restarts_of(rank) && ranks.echoes_of(rank, number) < streams &&
          !ranks.farewell_of(rank);
 } catch (const std::system_error&) {
   return true;  // This process is short of descriptors for the moment.
