@@ -7,6 +7,7 @@ only possible rescue would break.
 |---|---|---|
 | A oneTBB callback waits or loops until a later one has run, and no thread is free. The same on an OpenMP team of one, with a future | Run the later callback, which is the program's code, under a thread number that is in use | One whose callback keeps data under its number, and makes the same wait for a thread of its own. [The attempt](patches/onetbb-spare-threads.patch) gave wrong sums in `runtimes/onetbb_spare_shares_an_index` and three more scripts |
 | Thread 0 awaits a detached OpenMP task that a later callback fulfils, and every worker is in `block_on` | Run that callback on a spare thread with the number 0 | One whose tasks depend on the detached one. Thread 0 wakes and runs them beside the rest of that callback, under the same number |
+| An OpenMP task is in `block_on` on the last worker, and needs another task of its callback | Let thread 0 take that group over too | One whose task waits for a slow get instead. Thread 0 cannot leave the group until that task ends, and the get's steps need it |
 | All threads wait inside oneTBB nodes that have a priority | Such a thread takes only tasks that were spawned inside the arena, and a full arena lets nobody in. Resuming a suspended runner should reach it. This was not built | It would also reach a thread inside `isolate`, which the manual advises for a task that holds a lock |
 | A callback cancels the callbacks' context. This ends the process, with the cause | Reset the context, or use one from a pool | A task group stays a child of the context in which it was first used, so the cancel has dropped other callbacks' tasks. A context for each callback [needs oneTBB's private types](onetbb-public-interface.md) |
 | Below `MPI_THREAD_MULTIPLE`, the program's own MPI requests must move while it spins on a flag | Enter MPI whenever StarPU-MPI's thread would: [the attempt](patches/enter-mpi-beside-a-busy-thread.patch) | One that is inside MPI while a receive is pending, which spins too. [Over UCX it crashed](bugs/adapters-08-own-mpi-stalls.md) |

@@ -325,7 +325,8 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
 
   [[nodiscard]] Tasks tasks_of_thread_zero() const {
     if (members_ == 1) return Tasks::awaited_in_turn;
-    if (waiting_members_ >= workers_) return Tasks::awaited;
+    // Workers that take no job would take none of its tasks either.
+    if (waiting_members_ >= workers_ || (tasks_use_closures && is_overdue_)) return Tasks::awaited;
     return must_close_ ? Tasks::left : Tasks::owed;
   }
 
