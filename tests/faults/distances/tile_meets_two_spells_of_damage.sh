@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A model-made test of two hiccups. Round trips take 0.5 s. A tile's large packets are damaged for 3.2 s, pass for 2.7 s, and are damaged for 1.5 s.
+# A model-made test of two hiccups. Round trips take 0.5 s. A tile's large packets are damaged for 3.9 s, pass for 2.1 s, and are damaged for 2.2 s.
 # Nothing may fail. The control has no second hiccup.
 # Known issue: two hiccups: .* the peer is lost
 # Busy: its hiccups must end on time
@@ -13,10 +13,10 @@ def hiccup_until(time):
 rule = 'meta length > 1000 @th,4000,16 set 0x1234'
 block(0, 1, what=rule); began = now()
 ranks[1].post('receive', 0, 99, 300000); ranks[0].post('send', 1, 99, 300000)
-hiccup_until(setting('FIRST_ENDS', 3.2))
-sleep(max(0, began + setting('SECOND_BEGINS', 5.9) - now()))
+hiccup_until(setting('FIRST_ENDS', 3.9))
+sleep(max(0, began + setting('SECOND_BEGINS', 6.) - now()))
 if not CONTROL: block(0, 1, what=rule)
-hiccup_until(setting('SECOND_ENDS', 7.4))
+hiccup_until(setting('SECOND_ENDS', 8.2))
 for rank, verb in (0, 'send'), (1, 'receive'):
     if (said := ranks[rank].result(verb, 99, began + 30)) != 'ok': bug(f'two hiccups: {said}')
 holds('the message arrived')
