@@ -38,3 +38,17 @@ about 80.
 | `keeper/long_log_is_never_relearned` | 91c7e1c7 | Its 3,000 commits had not ended in time |
 
 `everything/whole_record` failed once on seed 91112, of twelve seeds: see [the finds](finds/recoveries.md).
+
+## Later checks, all on crowded cores
+
+| Check | Commit | Result |
+|---|---|---|
+| Ten minutes of each new fuzzer, after its last find | d8a19dc4, or just before | Inputs: `resume` 3,081,149, `metrics` 658,163, `roll_call` 521,502, `part` 453,261, `status` 66,137, `gathering` 16,982, `relay` 6,390, `collectives` 2,581, `saving` 876 |
+| The 116 earlier scripts that held on c8457b1c, on two cores | 7a1ef2d0 | 112 hold, and three need four cores. `exit-and-unload` failed: after a receiver's `_exit(0)`, its sender may get `unknown`. That took 33 of 600 jobs, and 43 of 600 on c8457b1c |
+| The examples of c8457b1c | 7a1ef2d0 | All build. Seven were run, and gave 0. Tomography and the two that use MPI were not run |
+| The 183 scenarios, two or three at once on four cores | e26b4656 | 165 hold, 15 fail, one was broken and is mended, and two were stopped |
+
+The scenarios that failed were `a_rack_is_cut_off`, `half_a_million_pending`, `quiet_links_are_cut.64_ranks_no_relays`,
+`records_stay_prompt_while_a_quarter_dies`, two each of `ranks_are_starved_of_cpu`, `every_rank_calls_every_other` and
+`two_hosts_and_then_rank_zero`, three of `a_large_allreduce_matches_a_ring`, a straggler's `slow_link`, and
+`tiles_get_their_share_of_a_link.at_the_sender`. None is traced.

@@ -47,6 +47,18 @@ What helped was better knowledge of progress, in [three](bugs/verdict-01-acknowl
 - **Small messages behind a large one at a subscription.** A message as large as the limit fits only when nothing else is held. If small ones may always
   pass, it never arrives. If it is let in regardless, the limit is broken. So they must wait for as long as the program holds the room.
 
+## After the changes for long paths
+
+Late errors and false losses in 100,000 fresh schedules of each kind. The later count was taken before the part for tiles was undone.
+
+| Schedules | e26b4656 | After |
+|---|---|---|
+| Ordinary | 12, 0 | 13, 1 |
+| Flows | 103, 10 | 83, 4 |
+| Bundles | 17, 0 | 18, 0 |
+
+Six more broke other rules. Four `no_hang` look like a crawl with a window of 256 bytes, and one `matching_order` like a pause. One `settles` is untraced.
+
 ## Later attempts that did not ship
 
 | Attempt | Result |

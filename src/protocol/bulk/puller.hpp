@@ -95,7 +95,6 @@ class Puller {
     std::vector<wire::Frame> grants;  ///< Until a flush, since its connection may be in use.
     Use lately{};                     ///< Since streams were last compared.
     Time opened_at{};                 ///< On the StallJudge's clock.
-    Duration round_trip{};            ///< As TCP had measured it by then.
     unsigned age_ticks = 0;
     unsigned awaited_ticks = 0;  ///< In a row, in which it had chunks under way.
     Time first_chunk_due_since{};

@@ -146,14 +146,11 @@ Time Puller::next_attempt_at(const Source& source) const {
 void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   // The sender has answered this call, and has left grants unanswered for several times as
   // long. Once that has happened again and again, the sender is not merely slow. Both are counted
-  // in ticks, which are longer on a busy host, and without the call's round trips.
-  const auto travel_ticks =
-      static_cast<unsigned>(3 * connection->socket().whole_round_trip() / config_.pace());
+  // in ticks, which are longer on a busy host.
   const auto is_overtaken = [&](const PullStream* stream) {
     const Source& source = *stream->source;
     const unsigned times = source.stall.faults() < StallTimer::fewest_faults ? 3 : 0;
-    return stream->is_stalled &&
-           stream->quiet_ticks > times * (std::max(source.dial_ticks, travel_ticks) - travel_ticks);
+    return stream->is_stalled && stream->quiet_ticks > times * source.dial_ticks;
   };
   const auto& streams = source_of(peer).streams;
   const bool has_overtaken = std::ranges::any_of(streams, is_overtaken);
@@ -172,7 +169,6 @@ void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   stream.link = connection->socket().link.users.get();
   source.share.is_relayed = connection->socket().link.is_relayed;
   source.share.links = connection->socket().link.choices;
-  stream.round_trip = connection->socket().round_trip();
   stream.connection = std::move(connection);
   stream.peer = peer;
   stream.source = &source;
@@ -336,14 +332,12 @@ void Puller::note_fault(Source& source, const Fault& fault, std::string_view why
 
 void Puller::fail(PullStream& stream, std::string_view why) {
   Source& source = *stream.source;
-  const Duration round_trip = stream.round_trip;
   // Where nothing came at all, smaller chunks could only hide a path that drops large packets.
   if (const std::uint64_t moved_bytes = stream.chunks.front().moved_bytes; moved_bytes > 0) {
-    const Duration elapsed = host_.clock() - stream.first_chunk_due_since;
-    source.repair.note_loss(moved_bytes, elapsed - std::min(elapsed, round_trip),
+    source.repair.note_loss(moved_bytes, host_.clock() - stream.first_chunk_due_since,
                             2 * config_.pace());
   }
-  note_fault(source, {failed_at(stream), stream.opened_at, 1, round_trip}, why);
+  note_fault(source, {failed_at(stream), stream.opened_at}, why);
   discard(stream);
 }
 
@@ -445,11 +439,6 @@ void Puller::examine(PullStream& stream) {
   const Duration patience =
       are_streams_awaited() ? config_.retry_after() : source.stall.patience(config_);
   stream.is_stalled = stream.quiet_ticks * config_.pace() >= patience && !stream.is_busy();
-  if (stream.is_stalled && !judge_.is_suspected(source.rank) &&
-      stream.round_trip >= config_.long_round_trip() &&
-      stream.quiet_ticks * config_.pace() >=
-          config_.retry_after() + (source.share.is_relayed ? 2 : 1) * stream.round_trip)
-    source.stall.note_unanswered({failed_at(stream), stream.opened_at, 0, stream.round_trip});
   if (stream.is_stalled && !source.is_dialling() && !judge_.is_suspected(source.rank) &&
       judge_.now() >= source.rests_until) {
     dial(source, stream.quiet_ticks * config_.pace());

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of two hiccups. Round trips take 0.5 s. A tile's large packets are damaged for 3.9 s, pass for 2.1 s, and are damaged for 2.2 s.
 # Nothing may fail. The control has no second hiccup.
-# Known issue: two hiccups: .* the peer is lost
 # Busy: its hiccups must end on time
 source "$(dirname "$0")/../record/lib.sh"
 lab <<'END'

@@ -26,7 +26,7 @@ void on_long_path(Rank size, Duration round_trip,
 /// A tile's errors are a known issue: its clock starts only after two dials.
 void expect_errors_in_time(Script& script, std::uint64_t bytes) {
   const Transfer transfer = script.transfer(0, 1, bytes);
-  script.run_for(bytes == record_bytes ? 9800ms : 17s);
+  script.run_for(bytes == record_bytes ? 9800ms : 29s);
   EXPECT_THAT(transfer.send, LostItsPeer());
   EXPECT_THAT(transfer.receive, LostItsPeer());
 }
