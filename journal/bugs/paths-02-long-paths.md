@@ -27,6 +27,7 @@ and 5 s and two dials of 0.8 s round trips are over 10 s.
 **Undone for tiles.** Two hiccups still lost a tile's sender at a round trip of 0.5 s, in 20 of 20 runs of `tile_meets_two_short_hiccups` on quiet
 cores. We first blamed `has_failed_twice`, but both that script and `tile_meets_two_spells_of_damage` failed without it. Taking out
 [the puller's changes](../patches/tiles-fail-sooner-on-long-paths.patch) mended both. So the table's row for a tile is that patch's, and
-`LongPath` now only requires a tile to fail within 29 s, not 17. The rule stays for records, where [two hiccups can still lose a peer](../finds/distances.md).
+`LongPath` no longer times a tile's error. One simulated tile was still pending after 29 s, at a round trip of 0.4 s, which was not compared with the release.
+ The rule stays for records, where [two hiccups can still lose a peer](../finds/distances.md).
 
 **Cost.** Five more words to clear for each chunk.

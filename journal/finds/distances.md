@@ -12,5 +12,4 @@ Round trip 1.8 s, one cut of 4.7 s. The peer is lost: "no answer for 7.8 s" or "
 Newest 8/8; s3 3/4; release 4/4; control 0/3. Also seen at 1.5 s with a cut of 3.7 s, and twice at 0.8 s (not on a rerun).
 Likely cause (not traced): the redial and its handshake need more round trips than are left.
 
-Records: /tmp/lf/test/distances/w (f2.log, f3.log, v.log, v2.log, kept/).
 Lead: f2.log seed 161, where a rank was reported gone around a SIGSTOP. No exit status was kept; 81 reruns passed.
