@@ -1,6 +1,6 @@
 # What the fixes of 0.5 cost
 
-The gate's seismic jobs take as long as before. Two costs stand out. `popular-tiles` takes 6 to 7% longer, which on
+The gate's seismic jobs take up to 1% longer than before. Two costs stand out. `popular-tiles` takes 6 to 7% longer, which on
 8ffd00da is a loss by [the gate's rule](../docs/gate.md#reading-the-table), though without its two confirming runs.
 A commit to a log in a folder takes 4 to 5% longer. Some other medians were worse in both series, within overlapping
 ranges, such as `chain-record` by 3 to 4%, the new graph without checkpoints by 2%, and a record's p99 in `tiles-10g`.
@@ -10,6 +10,29 @@ Each series ran the release, c8457b1c, and a later commit alternately, three tim
 virtual machine with 32 cores of AMD EPYC that ran nothing else. A cell has the median and the range, and so all three
 runs. No run failed or was left out. A change is that of the median, in bold if the ranges do not overlap. With three
 runs a side, one row in ten would be bold by chance.
+
+## With the new handover, 8487c0cb
+
+The graph's seed was 70109, and every digest was right. Commits, collectives, the adapters and a final commit under `--hosts` were not timed.
+In one run on shared cores, two ranks with 200 MB of checkpoint each closed in 4.4 s, against 2.5 s on e26b4656.
+
+| Figure | c8457b1c | 8487c0cb | Change |
+|---|---|---|---|
+| `seismic-8x4-long`, s | 5.85 (5.83 to 5.87) | 5.92 (5.9 to 6) | **+1%** |
+| its records' p99, ms | 2.36 (2.29 to 2.42) | 2.46 (2.33 to 2.59) | +4% |
+| `popular-tiles`, s | 1.34 (1.32 to 1.37) | 1.41 (1.39 to 1.46) | **+5%** |
+| `chain-record`, s | 0.908 (0.894 to 0.962) | 0.954 (0.947 to 1.12) | +5% |
+| `tiles-10g`, record p99, ms | 1.29 (0.886 to 2.44) | 0.934 (0.62 to 1.22) | -28% |
+| its Gbit/s | 9.51 (9.23 to 9.53) | 9.41 (9.26 to 9.58) | -1% |
+| `rate-1k`, M/s | 0.827 (0.785 to 0.996) | 0.836 (0.781 to 0.838) | +1% |
+| `rate-3-senders`, M/s | 1.03 (0.922 to 1.14) | 0.923 (0.902 to 0.985) | -11% |
+| `bulk-64k`, GB/s | 7.2 (7.13 to 7.49) | 7.03 (5.38 to 7.75) | -2% |
+| `bulk-4m`, GB/s | 9.08 (8.98 to 11.9) | 8.98 (8.93 to 9.89) | -1% |
+| Replay without checkpoints, s | 4.57 (4.49 to 4.66) | 4.53 (4.51 to 4.55) | -1% |
+| With checkpoints in memory, s | 4.56 (4.53 to 4.67) | 4.56 (4.54 to 4.63) | 0% |
+| With checkpoints in a folder, s | 4.56 (4.53 to 4.63) | 4.52 (4.48 to 4.6) | -1% |
+| In memory with a kill, s | 5.06 (5.01 to 5.1) | 5.03 (4.99 to 5.05) | -1% |
+| In a folder with a kill, s | 5.06 (5.01 to 5.11) | 5.06 (4.96 to 5.16) | 0% |
 
 ## With the fixes to routes, 2a3320f4
 
