@@ -2,6 +2,7 @@
 # A model-made test of a hiccup. Two hosts, with a round trip of 1.8 s. Their link is cut once, for 4.6 s, as a record is sent. Nothing may
 # fail. The control's cut lasts 1 s.
 # Known issue: one cut of .* the peer is lost
+# Rare: the cut must end at one point of a redial, which some runs miss
 # Busy: its hiccup must end on time
 source "$(dirname "$0")/../record/lib.sh"
 lab <<'END'
