@@ -3,4 +3,6 @@
 # synchronous send to a rank outside the row. CONTROL=1 makes it a plain send.
 source "$(dirname "$0")/../adapters/lib.sh"
 build_mpi outsider
-compare 3 ''
+# StarPU-MPI's own wait races with its thread, so that is no sure reference.
+mpi_job "$LIBRARY" 3 && all_right 3 && holds "the outsider got the value that was sent"
+bug "it hangs, fails or is wrong: $(grep -m1 WRONG log)"
