@@ -110,6 +110,25 @@ TEST(ViewFaults, ARankThatWakesSoonAfterItsLossStaysAMember) {
   job.resume(1);
 }
 
+TEST(ViewFaults, NoViewBeginsWithARankThatIsAboutToBeLost) {
+  Scenario job({.ranks = 2, .own_networks = true});
+  start_keeper(job);
+  job.start([&](Node& node) {
+    next_view(node);
+    job.mark("working");
+    job.await("cut");
+    std::this_thread::sleep_for(6500ms);
+    const NextView next = ask_for_view(node).next();
+    if (!next.ok()) return [&] { EXPECT_EQ(next.error.code, ErrorCode::replaced); }();
+    EXPECT_THAT(members_of(next.view), ElementsAre(node.rank()));
+    job.mark("went on");
+  });
+  job.await("working", 2);
+  job.cut_both_ways({0}, {1});
+  job.mark("cut");
+  job.await("went on");
+}
+
 /// The others cannot readmit it until it asks too, which must not count against anybody.
 TEST(ViewFaults, ARankThatIsOnlyBusyIsWaitedFor) {
   Scenario job({.ranks = 3});

@@ -138,7 +138,8 @@ bool Views::reach(const wire::Member& holder, wire::ViewReport& report) {
   } else if (peer.has_left) {
     report.closed.push_back(holder.rank);
   } else if (peer.is_live()) {
-    return true;
+    // A verdict that is nearly due would end the next view as it begins, even if the peer is back.
+    return peer.suspected_since > context_.now() - context_.config.lose_after() / 2;
   } else if (peer.state != PeerState::lost || !messaging_.has_leftovers(holder.rank)) {
     sessions_.begin_readmission(peer);
     // One that answers "not yet" is only busy, and a new one has yet to be tried in full.
