@@ -271,7 +271,7 @@ void Desk::decide(Clock::time_point now) {
       if (auto abort = due_abort(seat)) {
         if (abort->members[0].is_vacancy() || seat.mandate.admit(*abort, now)) return abort;
       }
-      if (!seat.mandate.is_sure()) return std::nullopt;
+      if (!seat.mandate.is_sure()) return seat.mandate.retirement_of_the_excused();
       return seat.mandate.permit(seat.arbiter.decide(now, wait), now);
     };
     log_.append([&] { return watching(seat.mandate, next_entry); });

@@ -16,11 +16,13 @@ wire::ViewReport Follower::blank_report() const {
   return {.changes = job_.changes(), .view = job_.view().number};
 }
 
-wire::Letter Follower::call_with(wire::ViewReport report) const {
+wire::Letter Follower::call_with(wire::ViewReport report) {
   report.keeper = keeper_;
   report.term = word_.term;
   report.legacy = legacy_;
   report.knows_a_sure_keeper = knows_a_sure_keeper_;
+  report.vouched_changes = vouched_changes_;
+  has_pledged_ |= keeper_ != 0 && (knows_a_sure_keeper_ || !report.knows_more);
   if (has_a_new_view()) {
     // The program has asked for that view, and not for the one after it.
     report.is_ready = false;
@@ -54,6 +56,7 @@ bool Follower::pledge(std::uint64_t keeper, const wire::KeepersWord& word) {
   owes_a_report_ = word.term != word_.term;
   // That keeper may add to the log, unknown to this rank, so no later one can inherit the same.
   if (std::exchange(keeper_, keeper) != keeper) {
+    has_left_a_keeper_ = has_pledged_;
     legacy_ = std::exchange(next_legacy_, {});
     // One that has been passed on keeps the term of the keeper that left it.
     if (legacy_.term == 0) legacy_.term = word_.term;
@@ -62,6 +65,14 @@ bool Follower::pledge(std::uint64_t keeper, const wire::KeepersWord& word) {
   knows_a_sure_keeper_ |= word.standing >= wire::KeepersWord::Standing::cut_off;
   word_ = word;
   return true;
+}
+
+/// A keeper that is not sure may hand out entries that are older than a pledge to another.
+void Follower::vouch_for_changes() {
+  was_ever_spared_ |= word_.spared_host == self_.endpoint.address;
+  if (has_left_a_keeper_ && word_.standing < wire::KeepersWord::Standing::cut_off) return;
+  const bool is_an_anchor = !was_ever_spared_ && settled_.holds(self_);
+  vouched_changes_ = std::max(vouched_changes_, (is_an_anchor ? job_ : settled_).changes());
 }
 
 Follower::Answer Follower::take_refusal(const wire::Letter& answer) {
@@ -99,6 +110,7 @@ Follower::Answer Follower::take(const wire::Letter& answer) {
   if (!entries.empty() && word.settled != copy.length()) owes_a_report_ = true;
   while (settled_length_ < std::min(word.settled, copy.length()))
     settled_.follow(copy.at(settled_length_++));
+  vouch_for_changes();
   ended_view_ = std::max(ended_view_, answer.greeting.session);
   return Answer::taken;
 }

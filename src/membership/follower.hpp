@@ -28,7 +28,7 @@ class Follower {
 
   /// One that says only which state of the job it is about.
   [[nodiscard]] wire::ViewReport blank_report() const;
-  [[nodiscard]] wire::Letter call_with(wire::ViewReport report) const;
+  [[nodiscard]] wire::Letter call_with(wire::ViewReport report);
   /// Throws `Exception` if the entries in it are damaged.
   Answer take(const wire::Letter& answer);
   /// A keeper's process has ended, and this was the last notice that it sent.
@@ -49,6 +49,7 @@ class Follower {
 
  private:
   [[nodiscard]] bool has_a_new_view() const;
+  void vouch_for_changes();
   bool pledge(std::uint64_t keeper, const wire::KeepersWord& word);
   Answer take_refusal(const wire::Letter& answer);
 
@@ -63,6 +64,10 @@ class Follower {
   wire::Legacy next_legacy_;  ///< From that keeper, for the next.
   bool owes_a_report_ = false;
   bool knows_a_sure_keeper_ = false;
+  bool has_pledged_ = false;        ///< In a report that a keeper would count.
+  bool has_left_a_keeper_ = false;  ///< Since then.
+  bool was_ever_spared_ = false;
+  std::uint64_t vouched_changes_ = 0;
   std::uint64_t taken_view_ = 0;
   std::uint64_t ended_view_ = 0;
 };

@@ -33,6 +33,7 @@ void Job::apply(Entry::Kind kind, const wire::Member& member) {
     if (present.is_vacancy() || !has_finished_[member.rank]) ++forced_endings_;
   }
   if (kind == Entry::Kind::replace) replacements_.insert(member.life);
+  if (is_held(member.rank)) ousted_[changes_ + 1] = present;
   present = next;
   changed_at_[member.rank] = ++changes_;
   has_finished_[member.rank] = false;
@@ -44,6 +45,13 @@ std::vector<wire::Member> Job::holders() const {
     if (is_held(rank)) holders.push_back(roster_[rank]);
   }
   return holders;
+}
+
+Roster Job::ousted_since(std::uint64_t changes) const {
+  Roster ousted;
+  for (auto each = ousted_.rbegin(); each != ousted_.rend() && each->first > changes; ++each)
+    ousted.push_back(each->second);
+  return ousted;
 }
 
 Roster Job::places() const {

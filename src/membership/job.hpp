@@ -95,6 +95,8 @@ class Job {
   [[nodiscard]] std::uint64_t forced_endings() const { return forced_endings_; }
   /// Counts the changes to `places`.
   [[nodiscard]] std::uint64_t changes() const { return changes_; }
+  /// The processes that have been retired or replaced since so many of them, the latest first.
+  [[nodiscard]] Roster ousted_since(std::uint64_t changes) const;
   /// The count at that rank's last change.
   [[nodiscard]] std::uint64_t changed_at(Rank rank) const { return changed_at_[rank]; }
 
@@ -125,6 +127,7 @@ class Job {
   std::vector<bool> has_finished_;
   std::vector<std::uint64_t> changed_at_;
   std::set<std::uint64_t> replacements_;
+  std::map<std::uint64_t, wire::Member> ousted_;  ///< By the count of changes.
   std::uint64_t endings_ = 0;
   std::uint64_t forced_endings_ = 0;
   std::uint64_t changes_ = 0;

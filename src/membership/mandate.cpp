@@ -25,6 +25,7 @@ bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire:
   const bool knows_another = report.keeper != identity_ && report.term > 0;
   has_had_a_keeper_ |= knows_another && (report.uses_views || sender.generation == 0);
   follows_a_sure_keeper_ |= report.knows_a_sure_keeper;
+  vouched_changes_ = std::max(vouched_changes_.value_or(0), report.vouched_changes);
   if (report.keeper != identity_ && report.term >= term_) {
     // That keeper may have taken over, so this one must win the ranks anew.
     term_ = report.term + 1;
@@ -50,8 +51,9 @@ void Mandate::declare_dead(const wire::Member& process, bool is_excused) {
   std::set<std::uint64_t>& lives = is_excused ? excused_ : declared_dead_;
   lives.insert(process.life);
   // The operator names a rank, and so speaks of its earlier processes too.
+  const Roster ousted = job_.ousted_since(0);
   for (const Roster* const earlier :
-       {&std::as_const(anchors_), &std::as_const(spared_), &job_.founders()}) {
+       {&std::as_const(anchors_), &std::as_const(spared_), &job_.founders(), &ousted}) {
     for (const wire::Member& each : *earlier) {
       if (each.rank == process.rank && process.supersedes(each)) lives.insert(each.life);
     }
@@ -188,7 +190,15 @@ Roster Mandate::rival_founders() const {
   return rivals;
 }
 
+/// The ranks that remain here may have made that keeper sure, and not know it.
+Roster Mandate::ousted_in_secret() const {
+  Roster ousted = job_.ousted_since(vouched_changes_.value_or(job_.changes()));
+  std::erase_if(ousted, [this](const wire::Member& each) { return ended_.contains(each.life); });
+  return ousted;
+}
+
 void Mandate::count_pledges() {
+  lacks_only_the_excused_ = false;
   Roster pledged;
   Roster missing;
   for (const wire::Member& holder : job_.holders()) {
@@ -205,11 +215,26 @@ void Mandate::count_pledges() {
     return;
   }
   const auto is_excused = [this](const auto& each) { return excused_.contains(each.life); };
-  is_sure_ = std::ranges::all_of(missing, is_excused) || has_witnesses(pledged, missing) ||
-             were_left_behind(pledged, missing);
-  if (!is_sure_) return;
+  Roster needed = ousted_in_secret();
+  std::ranges::copy(missing, std::back_inserter(needed));
+  lacks_only_the_excused_ = std::ranges::all_of(needed, is_excused);
+  is_sure_ = (lacks_only_the_excused_ && missing.empty()) || has_witnesses(pledged, missing) ||
+             were_left_behind(pledged, needed);
+  if (!is_sure_) {
+    awaits_a_member_ |= missing.empty();
+    return;
+  }
   sure_term_ = term_;
   choose_anchors();
+}
+
+/// One that is excused may have told another keeper of an ending that this log lacks. The rest
+/// could make that one sure too, unless they first hold an entry that it cannot have.
+std::optional<Entry> Mandate::retirement_of_the_excused() const {
+  if (!lacks_only_the_excused_) return std::nullopt;
+  Entry entry{Entry::Kind::retire, job_.holders()};
+  std::erase_if(entry.members, [this](const auto& each) { return !excused_.contains(each.life); });
+  return entry.members.empty() ? std::nullopt : std::optional(entry);
 }
 
 void Mandate::settle() {
@@ -338,8 +363,14 @@ Backing Mandate::backing(Clock::time_point now) const {
   if (origin_ == Origin::launcher) return {};
   Backing backing{.unheard = unheard(now)};
   if (!was_unkept_) backing.changes = is_sure_ ? anchored_at_ : 0;
-  for (const wire::Member& founder : awaits_a_member_ ? rival_founders() : Roster{})
-    backing.unheard.push_back(wire::vacancy_after(founder));
+  if (is_sure_ || !awaits_a_member_) return backing;
+  std::set<Rank> named;
+  for (const Roster& rivals : {ousted_in_secret(), rival_founders()}) {
+    for (const wire::Member& rival : rivals) {
+      if (!is_dead(rival) && named.insert(rival.rank).second)
+        backing.unheard.push_back(wire::vacancy_after(rival));
+    }
+  }
   return backing;
 }
 

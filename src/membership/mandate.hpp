@@ -54,6 +54,8 @@ class Mandate {
   /// Takes in what has been noted, and the job as it is now.
   void review();
 
+  /// The entry that the ranks must have before this keeper can be sure, if one is due.
+  [[nodiscard]] std::optional<Entry> retirement_of_the_excused() const;
   /// What may be entered of the arbiter's decision.
   std::optional<Entry> permit(std::optional<Entry> decision, Clock::time_point now);
   /// Whether another writer's entry may be added.
@@ -99,6 +101,8 @@ class Mandate {
   [[nodiscard]] bool were_left_behind(const Roster& pledged, const Roster& missing) const;
   /// Those that may have had a first keeper of their own. Empty if they are too few for that.
   [[nodiscard]] Roster rival_founders() const;
+  /// Processes that the log has ended, and that may have gone on with a keeper which lacks that.
+  [[nodiscard]] Roster ousted_in_secret() const;
   bool awaits_an_outages_end(Clock::time_point now);
   bool is_unkept(Clock::time_point now);
   void count_pledges();
@@ -114,7 +118,9 @@ class Mandate {
   bool is_sure_;
   std::uint64_t sure_term_ = is_sure_ ? 1 : 0;  ///< The last in which it was.
   bool awaits_a_member_ = false;  ///< And not only processes that have yet to ask for a view.
+  bool lacks_only_the_excused_ = false;
   bool is_held_back_ = false;
+  std::optional<std::uint64_t> vouched_changes_;  ///< The most in any report.
   std::uint64_t settled_ = 0;
   Rank awaited_ = 0;
   Roster anchors_;

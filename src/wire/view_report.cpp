@@ -25,8 +25,9 @@ struct Header {
   std::uint16_t is_settling = 0;
   std::uint16_t uses_views = 0;
   std::uint32_t call_ms = 0;
+  std::uint64_t vouched_changes = 0;
 };
-static_assert(sizeof(Header) == 120);
+static_assert(sizeof(Header) == 128);
 
 std::vector<Rank> take_ranks(std::string_view& bytes, std::size_t count) {
   std::vector<Rank> ranks(count);
@@ -54,7 +55,8 @@ std::string encode(const ViewReport& report) {
                       report.term,
                       report.is_settling,
                       report.uses_views,
-                      report.call_ms};
+                      report.call_ms,
+                      report.vouched_changes};
   std::string bytes;
   append(bytes, bytes_of(header));
   append(bytes, std::as_bytes(std::span(report.unreachable)));
@@ -86,7 +88,8 @@ std::optional<ViewReport> decode_view_report(std::string_view bytes) {
                     header.call_ms,
                     header.uses_views != 0,
                     header.knows_a_sure_keeper != 0,
-                    header.knows_more != 0};
+                    header.knows_more != 0,
+                    header.vouched_changes};
 }
 
 }  // namespace landfall::wire

@@ -70,6 +70,8 @@ struct ViewReport {
   bool uses_views = true;     ///< Until its program does, the report is only a pledge.
   bool knows_a_sure_keeper = false;  ///< The rank has been pledged to one, now or earlier.
   bool knows_more = false;  ///< A fence has told it of an ending that its copy of the log lacks.
+  /// Every keeper that has taken over since so many changes must have had them from this rank.
+  std::uint64_t vouched_changes = 0;
 
   bool operator==(const ViewReport&) const = default;
 };

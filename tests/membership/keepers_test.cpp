@@ -171,6 +171,41 @@ class Keepers : public testing::Test {
   Clock::time_point now{1h};
 };
 
+TEST_F(Keepers, NeedTheWordOnRanksWhoseRetirementNobodyHasHeard) {
+  Desk& first = start_job(3);
+  ASSERT_TRUE(offer(first, {Kind::retire, {process(1), process(2)}}));
+  Desk& second = start_keeper();
+  run(second, all);
+  ASSERT_EQ(next_view(second, {1, 2}), 2U);
+
+  EXPECT_EQ(next_view(first, {0}), 1U);
+  // By now rank 0 has that entry, which makes it no better.
+  EXPECT_EQ(next_view(start_keeper(), {0}), 1U);
+}
+
+TEST_F(Keepers, GoOnOnceThoseAreSaidToBeDead) {
+  Desk& first = start_job(3);
+  ASSERT_TRUE(offer(first, {Kind::retire, {process(2)}}));
+  Desk& second = start_keeper(first.log().length());
+  ASSERT_EQ(next_view(second, {0, 1}), 1U);
+
+  declare_dead(second, {wire::vacancy_after(process(2))});
+  EXPECT_EQ(next_view(second, {0, 1}), 2U);
+}
+
+TEST_F(Keepers, CountNoPledgeFromBeforeTheWordThatARankIsDead) {
+  Desk& first = start_job(3);
+  ASSERT_TRUE(offer(first, {Kind::retire, {process(2)}}));
+  run(first, {1});
+  Desk& second = start_keeper();
+  run(second, {0, 2});
+  run(first, {0, 1});
+  ASSERT_EQ(next_view(first, {0}), 2U);
+
+  declare_dead(second, {process(1)});
+  EXPECT_EQ(next_view(second, {2}), 1U);
+}
+
 TEST_F(Keepers, ConfirmACommitOnlyOnceEveryOpenMemberHasIt) {
   Desk& first = start_job(3);
   EXPECT_EQ(commit(first, {0, 1}, 7), std::nullopt);

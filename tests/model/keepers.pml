@@ -11,8 +11,7 @@
  * NO_LEGACIES leaves out the ends of keepers, which makes room for a deeper search.
  *
  * With LATE_KEEPERS the job has begun without one, and keeper 0 never runs. Before a keeper starts
- * on a copy of the folder from that time, commands may retire any ranks there. With
- * ONE_FOLDER_EACH, no rank moves from one copy to another.
+ * on a copy of the folder from that time, commands may retire any ranks there.
  *
  * It checks that of any two logs on which ranks have relied, one is a beginning of the other. So no
  * view's number is given out twice, and no commit that has succeeded is lost.
@@ -32,6 +31,9 @@
  *   EXCUSES_ADD_UP   A keeper does without the old one's host and a dead rank at once.
  *   NO_WITNESS       A command writes to a folder that names no keeper, whatever the ranks know.
  *   FEW_FOUNDERS     A job's first keeper needs only the ranks that its own log has left.
+ *   WORD_IS_ENOUGH   A keeper is sure before the others have the retirement of an excused rank.
+ *   TRUST_UNHEARD    A keeper does without ranks of whose retirement no anchor has heard. That
+ *                    rule would make up for NO_GATE and NO_WITNESS. A witness then always hears.
  * MAJORITIES is another design: most ranks must hold each entry, and most make a keeper sure.
  * With SHOW_TAKEOVER it fails once a later keeper has gone on without rank 0, and with
  * SHOW_MINORITY once one rank has gone on alone, which shows that they can.
@@ -76,12 +78,14 @@ hidden byte q, witnesses, copies, missing;
 
 /* The keepers. Sets of them are bit masks too. */
 short log[KEEPERS];
-byte pledged[KEEPERS], anchors[KEEPERS], ended[KEEPERS];
+byte pledged[KEEPERS], anchors[KEEPERS], ended[KEEPERS], heard_by_any[KEEPERS];
 byte started = 1, running = 1, sure = 1;
 
 /* The ranks. A legacy is one more than the log with which a keeper was seen to end. */
 short copy[RANKS], legacy[RANKS], next_legacy[RANKS];
 byte term[RANKS];
+byte heard[RANKS]; /* So many entries are known to every keeper that can rely on its pledge. */
+byte moved; /* Those that have left a keeper which has their pledge. */
 byte spared, next_spared; /* Those whose keeper has said that it does nothing with rank 0 alone. */
 byte dead, excused, present = FOUNDERS, veterans = FOUNDERS;
 byte fenced[RANKS], has_met_a_keeper, knows_a_sure_keeper; /* Only with LATE_KEEPERS. */
@@ -103,15 +107,29 @@ inline rely() {
 #endif
 }
 
+#ifdef LATE_KEEPERS
+#define hears_as_an_anchor(r, k) (has(sure, k) || !has(moved, r))
+#else
+#define hears_as_an_anchor(r, k) (has(sure, k) && (has(veterans & ~1, r) || log[k] == relied_on))
+#endif
+
 /* Whichever of the two has less of the log is given the rest. */
 inline call() {
   if
   :: term[r] != k ->
+#ifdef LATE_KEEPERS
+     moved = moved | (pledged[term[r]] & only(r));
+#endif
      term[r] = k; legacy[r] = next_legacy[r];
      spared = (spared & ~only(r)) | (next_spared & only(r))
   :: else
   fi;
   log[k] = max(log[k], copy[r]); copy[r] = log[k];
+#ifndef TRUST_UNHEARD
+  heard[r] = (k < KEEPERS - 1 && hears_as_an_anchor(r, k) -> length_of(log[k]) : heard[r]);
+  heard_by_any[k] = (has(sure, k) || !has(holders(log[k]), r) -> heard_by_any[k] :
+                     (hears_as_an_anchor(r, k) -> length_of(log[k]) : max(heard_by_any[k], heard[r])));
+#endif
   next_legacy[r] = 0;
   next_spared = (next_spared & ~only(r)) | (spares_its_host(k) -> only(r) : 0);
   pledged[k] = pledged[k] |
@@ -138,7 +156,7 @@ inline call() {
 #define has_no_rivals(k) true
 #endif
 
-/* Rank r is the witness, and gets the fence. */
+/* Rank r is the witness, and may get the fence. */
 inline retire_without_a_keeper() {
   select(r : 0 .. RANKS - 1);
   if
@@ -148,19 +166,33 @@ inline retire_without_a_keeper() {
      :: append((r + 2) % 3 + 1)
      :: skip
      fi;
-     fenced[r] = fenced[r] | named_in(log[k])
+     if
+     :: fenced[r] = fenced[r] | named_in(log[k])
+#ifndef TRUST_UNHEARD
+     :: skip
+#endif
+     fi
   :: skip
   fi
 }
 
 inline count_pledges() {
   missing = holders(log[k]) & ~pledged[k] & ~ended[k];
+#ifndef TRUST_UNHEARD
+  missing = missing | (holders(start_of(log[k], heard_by_any[k])) & ~holders(log[k]) & ~ended[k]);
+#endif
   witnesses = 0;
   for (q : 0 .. RANKS - 1) {
     witnesses = witnesses + (has(holders(log[k]) & pledged[k], q) && term[q] == k && legacy[q] == legacy[r])
   }
   if
+#ifdef WORD_IS_ENOUGH
   :: (missing & ~excused) == 0 ||
+#else
+  :: (missing & ~excused) == 0 && has(missing & holders(log[k]) & FOUNDERS, r) && length_of(log[k]) < ENTRIES ->
+     append(r + 1); pledged[k] = 0
+  :: (missing & (~excused | (holders(log[k]) & FOUNDERS))) == 0 ||
+#endif
 #ifdef MOST_VOUCH
      2 * count_of(pledged[k]) > RANKS ||
 #endif
@@ -169,7 +201,7 @@ inline count_pledges() {
      ((missing & ~excused) == 1 && pledged[k] != 0 && (pledged[k] & ~spared) == 0) ||
 #endif
      (legacy[r] > 0 && has(veterans & ~(spared & 1), r) && begins(log[k], legacy[r] - 1) && 2 * witnesses > count_of(holders(legacy[r] - 1))) ->
-     sure = sure | only(k); choose_anchors()
+     sure = sure | only(k); heard_by_any[k] = 0; choose_anchors()
   :: else
   fi
 }
@@ -213,7 +245,7 @@ inline end_keeper() {
     :: skip
     fi
   }
-  pledged[k] = 0; anchors[k] = 0; ended[k] = 0; sure = sure & ~only(k)
+  pledged[k] = 0; anchors[k] = 0; ended[k] = 0; heard_by_any[k] = 0; sure = sure & ~only(k)
 }
 
 active proctype world() {
@@ -231,9 +263,6 @@ end:
        select(k : 0 .. KEEPERS - 1);
        if
        :: has(running, k) && has(present & ~dead, r) &&
-#ifdef ONE_FOLDER_EACH
-          (term[r] == 0 || term[r] == k) &&
-#endif
 #ifndef NO_TERMS
           term[r] <= k &&
 #endif
@@ -256,7 +285,10 @@ end:
        :: has(running, k) && r == 0 && k < KEEPERS - 1 -> end_keeper()
 #endif
        :: k == started ->
-          log[k] = start_of(log[k - 1], r);
+          if
+          :: log[k] = start_of(log[k - 1], r)
+          :: log[k] = start_of(log[0], r)
+          fi;
 #ifdef NO_GATE
           if
           :: log[k] == 0 -> append(2); append(3)
