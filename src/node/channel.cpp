@@ -3,14 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "bootstrap/notes.hpp"
-#include "landfall/forwarding.hpp"
 #include "landfall/view.hpp"
 #include "node/core.hpp"
 #include "node/exit_turn.hpp"
+#include "node/forwarding.hpp"
 #include "node/hold.hpp"
 #include "node/inner_posts.hpp"
 #include "node/unawaited.hpp"
-#include "protocol/base/forwarder.hpp"
 #include "protocol/base/resumer.hpp"
 #include "wire/checksum.hpp"
 
@@ -85,6 +84,7 @@ OperationId send(const Channel& channel, Rank destination, Tag tag,
                  std::span<const ConstBuffer> pieces, Callback callback, PostOptions options,
                  Extras extras) {
   Core& core = *Inside::core_of(channel);
+  bind_if_forwarding(core, callback);
   Draft send = allocate(Kind::send, callback, extras);
   address(*send, channel.id(), destination, tag, options);
   send->awaits_buffer = options.buffer_follows;
@@ -173,7 +173,8 @@ Callback begin_work(const Channel& channel, Callback callback, bool holds_drains
           ? hold.end(done.error)
           : awaited->keep(keep_as_a_send(loop.unheard_failures(), id, done.error));
     }
-    hold.end({});  // First, as for a plain post: the callback itself may wait for a drain.
+    // First, as for a plain post: the callback itself may wait for a drain.
+    if (done.ok() || !may_hand_back_a_failure(callback)) hold.end({});
     if (done.ok()) return callback(std::move(done));
     if (calls_for_next_view(done.error.code)) bootstrap::leave_note(bootstrap::Note::lost_a_peer);
     // A collective's failure can come with the success of its last step.
@@ -181,6 +182,7 @@ Callback begin_work(const Channel& channel, Callback callback, bool holds_drains
     tell_of_failure(
         may_be_kept ? untold_of(loop.unheard_failures(), done.error) : protocol::Untold(),
         LeftTo::a_drain_or_the_end, id, [&] { callback(std::move(done)); });
+    hold.end({});
   };
   return Waking(sleeper, std::move(end_work));
 }
@@ -274,6 +276,7 @@ ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Call
   if (send == nullptr) return ErrorCode::no_room;
   detail::address(*send, id_, destination, tag, options);
   detail::set_copy(*send, record);
+  detail::bind_if_forwarding(*alive, callback);
   send->callback = std::move(callback);
   send->account = core_->copy_budget;
   send->on_completion = [](Operation& done) {
@@ -323,17 +326,6 @@ OperationId Channel::on_offer(TagRange tags, OfferHandler handler, Callback ende
 
 DrainHold Channel::hold_drains() const {
   return DrainHold(std::make_shared<detail::Hold>(core_, protocol::Hold{}));
-}
-
-Callback holding_drains_on_failure(const Channel& channel, Callback callback) {
-  if (!callback) return {};
-  detail::Hold hold(Inside::core_of(channel), {.is_dormant = true});
-  protocol::Hold* const dormant = &hold.in_ledger();
-  auto call = [hold = std::move(hold), callback = std::move(callback)](Completion done) mutable {
-    callback(std::move(done));
-    hold.end({});
-  };
-  return protocol::Forwarder{dormant, std::make_unique<Callback>(std::move(call))};
 }
 
 void Channel::supply_buffer(OperationId send, std::span<const ConstBuffer> pieces) const {

@@ -15,6 +15,7 @@
 #include "node/abort.hpp"
 #include "node/exit_check.hpp"
 #include "node/exit_turn.hpp"
+#include "node/forwarding.hpp"
 #include "node/keeper_relays.hpp"
 #include "node/unawaited.hpp"
 #include "os/affinity.hpp"
@@ -279,8 +280,11 @@ void Core::refuse(Callback callback, Completion result, ErrorCode code, std::str
     protocol::Untold held(loop.unheard_failures(), must_be_heard ? cause : nullptr);
     awaited->keep(std::move(held).keep(cause, {{is_send ? 1U : 0U, cause}}));
   }
-  if (protocol::Hold* const hold = protocol::Forwarder::wake_hold_of(callback))
+  if (is_send) bind_if_forwarding(*this, callback);
+  if (protocol::Hold* const hold = protocol::Forwarder::wake_hold_of(callback)) {
+    hold->forwarded = cause;
     command([hold](protocol::Engine& engine) { engine.ledger().open(*hold); });
+  }
   protocol::Untold untold(loop.unheard_failures(), cause);
   result.error = {code, std::move(message)};
   result.delivery = Delivery::not_delivered;

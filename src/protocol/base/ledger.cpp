@@ -169,6 +169,7 @@ void Ledger::open(Hold& hold) {
 
 void Ledger::open_in_place_of(const Operation& send, Hold& hold) {
   hold.order = send.order;
+  hold.forwarded = failure_of(send, *send.failure);
   // Holds need no order among those between the same two drains.
   const std::size_t drains = drains_before(hold.order);
   if (drains == drains_.size()) return holds_.push_back(hold);
@@ -176,6 +177,19 @@ void Ledger::open_in_place_of(const Operation& send, Hold& hold) {
     return drains_before(other.order) >= drains;
   };
   holds_.insert(std::ranges::find_if(holds_, is_no_earlier), hold);
+}
+
+void Ledger::pass_forwarders_for(std::span<const std::thread::id> sleepers) {
+  std::uint64_t last = 0;
+  for (const Operation* const drain : drains_) {
+    if (has_any_before(pending_, *drain)) break;
+    if (std::ranges::count(sleepers, drain->sleeper()) > 0) last = drain->order;
+  }
+  holds_.remove_if([&](const Hold& hold) {
+    if (!hold.forwarded || hold.order >= last) return false;
+    if (CauseRef& error = error_of_drain_after(hold.order); !error) error = hold.forwarded;
+    return true;
+  });
 }
 
 void Ledger::complete(Hold& hold, const CauseRef& unheard) {

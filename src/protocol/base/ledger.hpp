@@ -2,6 +2,8 @@
 
 #include <deque>
 #include <map>
+#include <span>
+#include <thread>
 #include <vector>
 
 #include "protocol/base/gap_observer.hpp"
@@ -31,6 +33,7 @@ struct Hold {
   std::shared_ptr<const detail::Awaited> awaited{};
   bool is_reported = false;
   bool is_dormant = false;  ///< It is opened only if the send of its `Forwarder` fails.
+  CauseRef forwarded{};     ///< That failure.
   ListHook by_age{};
 };
 
@@ -80,6 +83,9 @@ class Ledger {
   void give_up_sends();
   /// No post can succeed any more, so drains fail with `cause` rather than wait for a hold.
   void give_up_holds(const CauseRef& cause) { holds_end_ = cause; }
+  /// Drains that these threads sleep for stop waiting for each `Forwarder` whose send has failed.
+  /// The first drain after that send reports the failure.
+  void pass_forwarders_for(std::span<const std::thread::id> sleepers);
   /// Completes some of the drains that have nothing left to wait for.
   void complete_drains();
   [[nodiscard]] bool has_due_drains() const;

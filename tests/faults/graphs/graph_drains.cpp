@@ -1,6 +1,7 @@
 // A model-made test of what drains and the close say of a flow graph's sends.
 #include <landfall/adapters/flow_graph.hpp>
 #include <landfall/adapters/onetbb.hpp>
+#include <landfall/collectives.hpp>
 #include <latch>
 
 #include "../core/common.hpp"
@@ -69,22 +70,56 @@ void retry_behind_an_indexer(const Node& node) {
   graph.wait_for_all();
 }
 
-/// A drain waits for a send whose failure no successor takes.
-void drain_before_a_failure(const Node& node) {
-  using Sender = flow::async_node<Tag, Completion>;
+using Sender = flow::async_node<Tag, Completion>;
+
+/// A drain waits for an operation whose failure no successor takes.
+void drain_before_a_failure(const Node& node, std::string_view call) {
+  const std::vector<char> block(100);
+  const Channel channel = node.channel(1);
+  Collectives ranks(channel);
+  if (node.rank() == 1)
+    return void(block_on([&](Callback then) { channel.receive(0, 2, {}, std::move(then)); }));
+  flow::graph graph;
+  onetbb::SendNode sends(graph, channel);
+  Sender plain(graph, flow::unlimited, [&](Tag tag, Sender::gateway_type& gateway) noexcept {
+    if (call == "send") channel.send(0, tag, block, onetbb::put_into(gateway));
+    if (call == "copy") std::ignore = channel.send_copy(0, tag, block, onetbb::put_into(gateway));
+    if (call == "barrier") ranks.barrier(onetbb::put_into(gateway));
+  });
+  is_control() ? sends.try_put({0, 1, block}) : plain.try_put(1);
+  const Completion drained = block_on([&](Callback then) {
+    node.drain(std::move(then));
+    call == "barrier" ? channel.revoke("it is over") : void(channel.receive(0, 1, {}, ignore));
+  });
+  say("drain=%s", code_of(drained));
+  graph.wait_for_all();
+}
+
+/// The only thread waits for the drain, so the failure cannot be put into the graph before that.
+void drain_a_failure_in_a_callback(const Node& node, ReadyQueue& queue) {
   const std::vector<char> block(100);
   flow::graph graph;
   onetbb::SendNode sends(graph, node);
   Sender plain(graph, flow::unlimited, [&](Tag tag, Sender::gateway_type& gateway) noexcept {
     node.send(0, tag, block, onetbb::put_into(gateway));
   });
-  is_control() ? sends.try_put({0, 1, block}) : plain.try_put(1);
-  const Completion drained = block_on([&](Callback then) {
-    node.drain(std::move(then));
-    node.receive(0, 1, {}, ignore);
+  flow::function_node<Completion> check(graph, flow::serial, [](const Completion& done) {
+    if (!done.ok()) say("heard=%s", code_of(done));
   });
-  say("drain=%s", code_of(drained));
-  graph.wait_for_all();
+  make_edge(sends, check);
+  make_edge(plain, check);
+  for (const bool is_plain : {false, true}) {
+    std::latch has_drained(1);
+    node.receive(0, 1, {}, ignore);
+    queue.push(Batch(Job::from([&] {
+      is_plain ? plain.try_put(1) : sends.try_put({0, 1, block});
+      if (!is_control())
+        say("drain=%s", code_of(block_on([&](Callback then) { node.drain(std::move(then)); })));
+      has_drained.count_down();
+    })));
+    has_drained.wait();
+    graph.wait_for_all();
+  }
 }
 
 }  // namespace
@@ -94,7 +129,8 @@ int main(int /*count*/, char** arguments) {
   tbb::task_arena arena(1, 0);
   onetbb::ArenaQueue queue(arena);
   const Node node = Node::join(Options::from_environment(), queue);
-  if (name == "waiting") drain_before_a_failure(node);
+  if (name == "waiting") drain_before_a_failure(node, arguments[2]);
+  if (name == "full") drain_a_failure_in_a_callback(node, queue);
   if (name == "close") close_beside_work(node, queue);
   if (name == "indexer") retry_behind_an_indexer(node);
   if (name == "callback") drain_in_a_callback(node, queue);

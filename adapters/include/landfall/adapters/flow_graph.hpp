@@ -72,7 +72,7 @@ Callback put_into(Gateway& gateway, Probe* probe) {
 /// process, unless a revoke, a cancel or a close caused it.
 template <typename Gateway>
 Callback put_into(Gateway& gateway) {
-  return detail::put_into(gateway, nullptr);
+  return holding_drains_on_failure(detail::put_into(gateway, nullptr));
 }
 
 struct Send {
@@ -117,7 +117,7 @@ class TransferNode : public tbb::flow::async_node<Request, Completion> {
               Callback put = detail::put_into(gateway, probe.get());
               // Otherwise a drain could succeed before a send's failure has come back to it.
               if constexpr (std::same_as<Request, Send>)
-                put = holding_drains_on_failure(channel, std::move(put));
+                put = holding_drains_on_failure(std::move(put));
               request.post(channel, std::move(put));
             }) {}
 };

@@ -35,6 +35,7 @@
 #include "landfall/adapters/detail/stack.hpp"
 #include "landfall/adapters/detail/waiting_jobs.hpp"
 #include "landfall/adapters/detail/watchdog.hpp"
+#include "landfall/forwarding.hpp"
 #include "landfall/thread_pool.hpp"
 
 namespace landfall::onetbb::detail {
@@ -213,16 +214,21 @@ class ArenaTasks final : public ReadyQueue, private Job {
       wake_unless_stopped();
     }
     if (is_stuck || wakes_sleepers_) wake_sleepers();
+    if (watchdog_.waited() >= Watchdog::patience) stop_holding_drains_of(threads_in_jobs());
+  }
+
+  std::vector<std::thread::id> threads_in_jobs() {
+    std::vector<std::thread::id> threads;
+    const std::lock_guard lock(mutex_);
+    threads.reserve(running_.size());
+    for (const auto& [frame, runner] : running_) threads.push_back(runner.thread);
+    return threads;
   }
 
   /// Ends the waits of jobs that are in `block_on`, which needs no thread of the arena. Other
   /// threads' waits keep their place, since a program may count on earlier callbacks having run.
   void wake_sleepers() {
-    std::vector<std::thread::id> threads;
-    std::unique_lock lock(mutex_);
-    for (const auto& [frame, runner] : running_) threads.push_back(runner.thread);
-    lock.unlock();
-    Batch wake_ups = jobs_.take_those_that_wake(threads);
+    Batch wake_ups = jobs_.take_those_that_wake(threads_in_jobs());
     const Clock::time_point now = Clock::now();
     if (!wake_ups.empty()) last_woken_at_ = now;
     wakes_sleepers_ = now < last_woken_at_ + Watchdog::tick;
