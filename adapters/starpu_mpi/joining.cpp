@@ -19,8 +19,10 @@ using Padded = std::array<char, 2048 + MPI_MAX_PROCESSOR_NAME>;
 
 std::atomic<std::size_t> neighbours{1};
 
+/// It calls `on_delay` about once a second while it waits.
 std::vector<std::string> all_gather(const std::string& mine, MPI_Comm job, Rank size,
-                                    const std::function<void()>& on_started) {
+                                    const std::function<void()>& on_started,
+                                    const std::function<void()>& on_delay) {
   Padded padded{};
   if (mine.copy(padded.data(), padded.size()) < mine.size())
     fail("this host has too many addresses. Choose one with LANDFALL_INTERFACE");
@@ -29,7 +31,9 @@ std::vector<std::string> all_gather(const std::string& mine, MPI_Comm job, Rank 
   int result = MPI_Iallgather(&padded, sizeof(Padded), MPI_CHAR, gathered.data(), sizeof(Padded),
                               MPI_CHAR, job, &request);
   on_started();
+  unsigned tests = 0;
   for (int is_done = 0; result == MPI_SUCCESS && is_done == 0;) {
+    if (++tests % 4096 == 0) on_delay();
     std::this_thread::sleep_for(std::chrono::microseconds(200));
     result = MPI_Test(&request, &is_done, MPI_STATUS_IGNORE);
   }
@@ -80,7 +84,12 @@ Options options_for(MPI_Comm job, const std::function<void(bool uses_mpi)>& on_s
     std::optional<std::vector<std::string>> all;
     if (name)
       all = gather_at_the_launcher(*name, host + mine, rank, size, [&] { on_started(false); });
-    if (!all) all = all_gather(host + mine, job, size, [&] { on_started(true); });
+    const auto check_the_next_rank = [&] {
+      if (name) fail_if_it_gathers_at_the_launcher(*name, (rank + 1) % size);
+    };
+    if (!all)
+      all = all_gather(
+          host + mine, job, size, [&] { on_started(true); }, check_the_next_rank);
     neighbours =
         std::ranges::count_if(*all, [&](const auto& text) { return text.starts_with(host); });
     for (std::string& text : *all) text.erase(0, text.find('\n') + 1);

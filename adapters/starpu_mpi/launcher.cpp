@@ -41,19 +41,36 @@ pmix_status_t publish(const std::string& key, std::string text) {
   return LOADED(PMIx_Publish)(entries.data(), entries.size());
 }
 
-std::string wait_for(const std::string& key) {
+pmix_status_t look_up(const std::string& key, std::string& text) {
   const pmix_info_t range = only_in_this_job();
+  pmix_pdata_t entry{};
+  key.copy(entry.key, PMIX_MAX_KEYLEN);
+  if (const pmix_status_t status = LOADED(PMIx_Lookup)(&entry, 1, &range, 1)) return status;
+  if (entry.value.type != PMIX_STRING) return PMIX_ERR_TYPE_MISMATCH;
+  text = std::unique_ptr<char, void (*)(void*)>(entry.value.data.string, std::free).get();
+  return PMIX_SUCCESS;
+}
+
+[[noreturn]] void fail_with(pmix_status_t status) {
+  fail("the ranks could not exchange addresses: PMIx error {}", status);
+}
+
+std::string wait_for(const std::string& key) {
   for (auto pause = 1ms;; pause = std::min(2 * pause, 250ms)) {
-    pmix_pdata_t entry{};
-    key.copy(entry.key, PMIX_MAX_KEYLEN);
-    const pmix_status_t status = LOADED(PMIx_Lookup)(&entry, 1, &range, 1);
-    if (status == PMIX_SUCCESS && entry.value.type == PMIX_STRING)
-      return std::unique_ptr<char, void (*)(void*)>(entry.value.data.string, std::free).get();
-    if (status != PMIX_ERR_NOT_FOUND && status != PMIX_ERR_TIMEOUT)
-      fail("the ranks could not exchange addresses: PMIx error {}", status);
+    std::string text;
+    const pmix_status_t status = look_up(key, text);
+    if (status == PMIX_SUCCESS) return text;
+    if (status != PMIX_ERR_NOT_FOUND && status != PMIX_ERR_TIMEOUT) fail_with(status);
     std::this_thread::sleep_for(pause);
   }
 }
+
+std::string key_of(const std::string& name, auto part) {
+  return fmt::format("landfall.{}.{}", name, part);
+}
+
+/// Of this process's latest start.
+pmix_status_t publishing_status = PMIX_ERR_NOT_SUPPORTED;
 
 }  // namespace
 
@@ -61,18 +78,23 @@ std::string wait_for(const std::string& key) {
 std::optional<std::vector<std::string>> gather_at_the_launcher(
     const std::string& name, const std::string& mine, Rank rank, Rank size,
     const std::function<void()>& on_started) {
-  const auto key_of = [&](auto part) { return fmt::format("landfall.{}.{}", name, part); };
-  if (library() == nullptr || LOADED(PMIx_Initialized)() == 0 ||
-      publish(key_of(rank), mine) != PMIX_SUCCESS)
-    return std::nullopt;
+  if (library() == nullptr || LOADED(PMIx_Initialized)() == 0) return std::nullopt;
+  publishing_status = publish(key_of(name, rank), mine);
+  if (publishing_status != PMIX_SUCCESS) return std::nullopt;
   on_started();
   if (rank != 0)
-    return nlohmann::json::parse(wait_for(key_of("all"))).get<std::vector<std::string>>();
+    return nlohmann::json::parse(wait_for(key_of(name, "all"))).get<std::vector<std::string>>();
   std::vector<std::string> all{mine};
-  while (all.size() < size) all.push_back(wait_for(key_of(all.size())));
-  if (const pmix_status_t status = publish(key_of("all"), nlohmann::json(all).dump()))
-    fail("the ranks could not exchange addresses: PMIx error {}", status);
+  while (all.size() < size) all.push_back(wait_for(key_of(name, all.size())));
+  if (const pmix_status_t status = publish(key_of(name, "all"), nlohmann::json(all).dump()))
+    fail_with(status);
   return all;
+}
+
+void fail_if_it_gathers_at_the_launcher(const std::string& name, Rank other) {
+  if (publishing_status == PMIX_ERR_NOT_SUPPORTED) return;
+  if (std::string text; look_up(key_of(name, other), text) == PMIX_SUCCESS)
+    fail_with(publishing_status);
 }
 
 }  // namespace landfall::starpu_mpi

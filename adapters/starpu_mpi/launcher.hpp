@@ -19,4 +19,7 @@ std::optional<std::vector<std::string>> gather_at_the_launcher(
     const std::string& name, const std::string& mine, Rank rank, Rank size,
     const std::function<void()>& on_started);
 
+/// For a rank that got nothing from that call, and would wait for ever for one that did.
+void fail_if_it_gathers_at_the_launcher(const std::string& name, Rank other);
+
 }  // namespace landfall::starpu_mpi
