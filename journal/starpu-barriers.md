@@ -20,6 +20,6 @@ wait too. Members learn that of each other in their rounds, and of outsiders fro
 | StarPU's rule for outsiders, and rounds among members | Shipped |
 
 A send counts as new for 0.1 s, since a thread may lose its core between the send and the barrier. That leaves one difference.
-If a barrier follows a send within that time, with no wait of StarPU's for it, and an outsider posts its half only after an MPI call that waits for
-the barrier's end, ours hangs. StarPU's hangs only if its thread has not woken by then. A shorter time would trade that hang for
+If a barrier follows a send within that time, with no wait of StarPU's for it, and an outsider posts its half only after a loop of tests that waits for
+the barrier's end, ours hangs. ([Blocking calls are recognised](bugs/graphs-waits-in-mpi.md).) StarPU's hangs only if its thread has not woken by then. A shorter time would trade that hang for
 a wrong answer.

@@ -10,7 +10,8 @@ endif()
 set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 add_library(landfall-starpu-mpi SHARED
   barriers.cpp calls.cpp communicators.cpp datatypes.cpp deadlocks.cpp joining.cpp launcher.cpp
-  mpi_progress.cpp names.cpp receiver.cpp runtime.cpp sender.cpp statistics.cpp transfers.cpp)
+  mpi_progress.cpp mpi_waits.cpp names.cpp receiver.cpp runtime.cpp sender.cpp statistics.cpp
+  transfers.cpp)
 target_include_directories(landfall-starpu-mpi PRIVATE ../include ${PROJECT_SOURCE_DIR}/src)
 target_include_directories(landfall-starpu-mpi SYSTEM PRIVATE ${pmix_INCLUDE_DIRS})
 target_compile_definitions(landfall-starpu-mpi PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)

@@ -63,10 +63,10 @@ void Barriers::invite_the_next_member(const Barrier& barrier) {
                      [words](const Completion&) {});
 }
 
-bool Barriers::meet(const std::vector<int>& members, BarrierName name, bool finds_work) {
-  waits_for_outsiders_ = wait_for_work && finds_work;
+bool Barriers::meet(const std::vector<int>& members, BarrierName name, NewWork new_work) {
+  new_work_ = wait_for_work ? new_work : NewWork::none;
   const bool needs_mpi = take_part({.members = members, .name = name, .settles = wait_for_work});
-  waits_for_outsiders_ = false;
+  new_work_ = NewWork::none;
   return needs_mpi;
 }
 
@@ -84,7 +84,7 @@ bool Barriers::take_part(const Barrier& barrier) {
     const Transfers::Counts counts = barrier.settles ? transfers_.settle() : Transfers::Counts{};
     const bool has_changed = std::exchange(changes_before, counts.changes) != counts.changes;
     const bool holds = counts.over_budget > 0 ||
-                       (waits_for_outsiders_ && awaits_an_outsider(barrier, sums[stand_ins] > 0));
+                       (wait_for_outsiders() && awaits_an_outsider(barrier, sums[stand_ins] > 0));
     sums = {counts.pending, has_changed ? 1 : 0, holds ? 1 : 0, barrier.stands_in ? 1 : 0};
     wait_for(barrier, [&](Callback then) {
       // Inside the wait, so that `Deadlocks` finds this rank stuck.

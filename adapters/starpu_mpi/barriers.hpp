@@ -37,16 +37,18 @@ class Barriers {
   /// For `starpu_mpi_barrier`. Returns whether some member is in `MPI_Barrier`.
   ///
   /// If StarPU 1.3 finds a transfer that it has not handed to MPI, it waits for all of the rank's
-  /// transfers, and otherwise for none. `finds_work` says so, and has this barrier wait for the
+  /// transfers, and otherwise for none. Any `new_work` has this barrier wait for the
   /// transfers with ranks that are not members.
-  [[nodiscard]] bool meet(const std::vector<int>& members, BarrierName name, bool finds_work);
+  [[nodiscard]] bool meet(const std::vector<int>& members, BarrierName name, NewWork new_work);
   /// Returns once no member has a task left, nor a transfer that could end if they all waited here.
   /// That includes a send that needs a larger early budget, since the program may reuse its memory.
   void settle(const std::vector<int>& members);
   bool are_pending();
-  [[nodiscard]] bool wait_for_outsiders() const { return waits_for_outsiders_; }
+  [[nodiscard]] bool wait_for_outsiders() const { return new_work_ != NewWork::none; }
+  /// Whether it does so where StarPU's own barrier would hardly ever.
+  [[nodiscard]] bool wait_out_of_caution() const { return new_work_ == NewWork::unlikely; }
   /// For outsiders that are known to wait for the barrier themselves.
-  void give_up_on_outsiders() { waits_for_outsiders_ = false; }
+  void give_up_on_outsiders() { new_work_ = NewWork::none; }
   /// The members of those that are pending.
   std::vector<Rank> awaited_members();
 
@@ -72,7 +74,7 @@ class Barriers {
   Transfers& transfers_;
   const std::shared_future<Node>& node_;
   std::optional<Channel> invitations_;
-  std::atomic<bool> waits_for_outsiders_{false};  ///< StarPU allows one barrier at a time.
+  std::atomic<NewWork> new_work_{NewWork::none};  ///< StarPU allows one barrier at a time.
   std::mutex mutex_;
   std::map<ChannelId, Group> groups_;
   std::list<const Barrier*> pending_;

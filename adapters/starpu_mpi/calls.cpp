@@ -288,9 +288,9 @@ int starpu_mpi_test(starpu_mpi_req* req, int* flag, MPI_Status* status) {
 /// In StarPU 1.3 it waits for work first, and `starpu_mpi_wait_for_all` calls it.
 int starpu_mpi_barrier(MPI_Comm comm) {
   if (runtime == nullptr) return MPI_Barrier(comm);  // StarPU's own start and shutdown call it.
-  const bool finds_work = runtime->transfers().has_new_work();
+  const NewWork new_work = runtime->transfers().new_work();
   const std::vector<int> members = runtime->communicators().members_of(comm);
-  const bool needs_mpi = runtime->barriers().meet(members, name_the_next_barrier(comm), finds_work);
+  const bool needs_mpi = runtime->barriers().meet(members, name_the_next_barrier(comm), new_work);
   runtime->transfers().note_handed_over();
   return needs_mpi || !is_just(comm, members) ? enter_the_named_barrier(comm) : 0;
 }

@@ -2,7 +2,9 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "barriers.hpp"
@@ -15,7 +17,9 @@ namespace landfall::starpu_mpi {
 /// this rank is stuck, and so is every rank that it waits for, directly or through others.
 /// If no budget is the cause of that, it has this rank's barrier stop waiting for outsiders.
 ///
-/// A wait outside StarPU looks like work. So a rank whose transfers have stood still for long is
+/// A call of MPI may wait for any rank, so it counts only while every rank waits.
+///
+/// Any other wait looks like work. So a rank whose transfers have stood still for long is
 /// presumed to be stuck, and a rank that a barrier does not include is not waited for at all.
 class Deadlocks {
  public:
@@ -29,14 +33,24 @@ class Deadlocks {
 
  private:
   struct Wait {
-    std::vector<Rank> ranks;  ///< None if the rank is not stuck.
+    std::vector<Rank> ranks{};  ///< None if the rank is not stuck.
     bool is_sure = false;
     bool lacks_budget = false;
+    bool is_in_mpi = false;  ///< Then it is stuck too, even with no `ranks`.
   };
 
   /// This rank's, if it has been stuck since the look before the last.
   Wait own_wait();
-  Wait ask(Rank rank);
+  /// It asks each rank once in a look.
+  const Wait& ask(Rank rank);
+  /// True if it has raised the budget, as far as that can be.
+  bool search_among_awaited_ranks();
+  void search_among_all_ranks();
+  /// The number of the program's wait in MPI, and the count of changes.
+  using MpiStand = std::optional<std::pair<std::uint64_t, std::uint64_t>>;
+  /// None if there is no such wait, or a task or transfer is under way.
+  MpiStand idle_in_mpi_at();
+  bool is_stuck_in_mpi();
   void demand_room_outside_the_barriers();
   bool program_waits();
   /// The count of changes, if something is pending and no task or transfer is under way.
@@ -48,6 +62,9 @@ class Deadlocks {
   Receiver& receiver_;
   Barriers& barriers_;
   std::optional<Channel> channel_;
+  std::map<Rank, Wait> answers_;
+  MpiStand last_mpi_stand_;
+  std::atomic<std::uint64_t> stuck_mpi_wait_{never};
   std::uint64_t last_idle_at_ = never;
   int idle_looks_ = 0;
   bool was_waiting_ = false;

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "interpose.hpp"
+#include "mpi_waits.hpp"
 
 namespace landfall::starpu_mpi {
 namespace {
@@ -90,6 +91,7 @@ void name_by_members(MPI_Comm parent, int tag, MPI_Comm child) {
 }
 
 int make_and_name(const auto& make, const auto& name) {
+  const MpiWait wait;
   ++depth;
   const int result = make();
   if (--depth == 0 && result == MPI_SUCCESS) name();

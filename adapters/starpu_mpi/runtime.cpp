@@ -3,12 +3,14 @@
 #include <numeric>
 
 #include "joining.hpp"
+#include "mpi_waits.hpp"
 
 namespace landfall::starpu_mpi {
 
 Runtime::Runtime(MPI_Comm job)
     : options_(options_for(job, [this](bool uses_mpi) { exchange_uses_mpi_.set_value(uses_mpi); })),
       communicators_(job) {
+  MpiWait::watch_this_thread();
   mpi_progress_.emplace(
       *transfers_, [this] { return transfers_->counts().pending > 0 || barriers_.are_pending(); });
   const bool may_share_mpi = threads_may_share_mpi();

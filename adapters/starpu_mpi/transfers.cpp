@@ -32,13 +32,15 @@ Transfers::Counts Transfers::counts() {
   return counts_;
 }
 
-bool Transfers::has_new_work() {
-  // StarPU needs only microseconds, but a thread may lose its core between two calls.
-  constexpr std::chrono::milliseconds a_moment(100);
-  if (counts().unready > 0) return true;
+NewWork Transfers::new_work() {
+  using namespace std::chrono_literals;
+  if (counts().unready > 0) return NewWork::likely;
   const Clock::time_point sent_at = last_send_at_;
-  if (any_has_ended_since_ && ProgramWaits::for_a_send_since(sent_at)) return false;
-  return Clock::now() - sent_at < a_moment;
+  if (any_has_ended_since_ && ProgramWaits::for_a_send_since(sent_at)) return NewWork::none;
+  // StarPU needs only microseconds, but a thread may lose its core between two calls.
+  const Clock::duration age = Clock::now() - sent_at;
+  if (age >= 100ms) return NewWork::none;
+  return age < 1ms ? NewWork::likely : NewWork::unlikely;
 }
 
 std::vector<Rank> Transfers::awaited_peers() { return peers_with_any(resting_by_peer_); }

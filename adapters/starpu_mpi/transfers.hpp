@@ -46,6 +46,9 @@ inline void check(const Completion& done) {
   if (!done.ok()) fail("{}", done.error.message);
 }
 
+/// How likely StarPU-MPI's own thread would be not to have handed every transfer to MPI by now.
+enum class NewWork : std::uint8_t { none, unlikely, likely };
+
 /// What sends and receives share.
 class Transfers {
  public:
@@ -66,8 +69,7 @@ class Transfers {
   void add_pending(int number);
   void add_resting(Rank peer, int number, bool is_over_budget = false);
   Counts counts();
-  /// Whether StarPU-MPI's own thread might not have handed every transfer to MPI by now.
-  bool has_new_work();
+  NewWork new_work();
   /// For the end of a call that StarPU-MPI's own thread would have served, after the ready sends.
   void note_handed_over() { last_send_at_ = Clock::time_point{}; }
   /// Those of the transfers that rest.

@@ -46,7 +46,7 @@ if(TARGET starpu_mpi_fuzzer)
   target_link_libraries(starpu_mpi_fuzzer PRIVATE
     landfall_test_support PkgConfig::starpu_mpi MPI::MPI_C)
   if(LANDFALL_SANITIZE MATCHES "fuzzer-no-link")
-    set(parts barriers datatypes deadlocks mpi_progress receiver sender transfers)
+    set(parts barriers datatypes deadlocks mpi_progress mpi_waits receiver sender transfers)
     list(TRANSFORM parts REPLACE ".+" "${PROJECT_SOURCE_DIR}/adapters/starpu_mpi/\\0.cpp")
     target_sources(starpu_mpi_fuzzer PRIVATE ${parts})
     target_link_options(starpu_mpi_fuzzer PRIVATE LINKER:--wrap=_Exit
