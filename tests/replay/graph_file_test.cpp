@@ -191,6 +191,16 @@ TEST(GraphFile, ACommaThatCannotGroupThousandsPartsTwoFields) {
   EXPECT_EQ(graph_of("0,0,1,1,\n1,0,5,64,0,\n"), graph_of("000,0,1,1,\n001,0,5,64,000\n"));
 }
 
+TEST(GraphFile, ANoteInItsOwnColumnShowsThatNoFieldHasMoved) {
+  const std::string header = "task,rank,work_us,bytes,inputs,note\n";
+  EXPECT_EQ(parse_graph(header + "0,0,500,512,,load,\n"), graph_of("0,0,500,512,\n"));
+  for (const char* row : {"1,0,5,64,500,,", "1,0,5,64,500,500,", "1,0,5,64,500,,solve"}) {
+    EXPECT_THAT([&] { parse_graph(header + "500,0,1,1,,load\n" + row); },
+                ThrowsMessage<std::invalid_argument>(HasSubstr("line 3: ")))
+        << row;
+  }
+}
+
 TEST(GraphFile, ATotalAboveARemarkAndARowBetweenDittoMarksAreRefused) {
   const std::string start = "task,rank,work_us,bytes,inputs,owner,note\n0,0,1,8,,a,\n1,0,1,8,,b,";
   for (const std::string below : {"# the end", "```", "#3,0,1,1,"}) {

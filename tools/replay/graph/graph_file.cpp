@@ -233,11 +233,23 @@ class Parser {
     // With one field fewer, the row must still have all its numbers.
     const std::size_t last =
         std::max({layout_[task_id], layout_[rank], layout_[work_us], layout_[bytes]});
-    if (pair == csv_.fields().end() || csv_.fields().size() < last + 2) {
+    if (pair == csv_.fields().end() || csv_.fields().size() < last + 2 ||
+        has_only_notes_to_spare()) {
       plain_widths_.insert(csv_.width());
     } else {
       doubtful_lines_.emplace(csv_.width(), csv_.line());
     }
+  }
+
+  /// Commas within numbers would have pushed the last value, or its end, into one of these fields.
+  [[nodiscard]] bool has_only_notes_to_spare() const {
+    const std::size_t first = std::ranges::max(layout_) + 1;
+    for (std::size_t i = first; i < first + csv_.width() - width_; ++i) {
+      if (i >= csv_.fields().size() || csv_.field(i).empty() ||
+          !absl::ascii_isalpha(csv_.field(i).front()))
+        return false;
+    }
+    return true;
   }
 
   [[nodiscard]] bool are_one_number(std::string_view left, std::string_view right) const {
