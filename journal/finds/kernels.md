@@ -40,3 +40,18 @@ adapters/include/landfall/adapters/detail, and StarPU-MPI's files in adapters/st
 - thread_zero_loses_subtotals.sh: the subtotals of threads 1 and up make 2 of 20.
 - Promise: the row "Threads" of schedulers.md still says so, as 0.4's did. The row "Waiting" does state the new behaviour. The upgrade steps omit it.
 - Cause: openmp_team.hpp:208, by design. Rule: at least correct that row, and add an upgrade step that names `ulimit -s`.
+
+## 6. StarPU-MPI: the program's own MPI requests stand still until every rank has started (own_send_stalls_at_the_start.sh). New: 0.4 and Debian's are right
+- Steps: `mpirun`, MPI_THREAD_MULTIPLE. Rank 0 posts MPI_Isend of the input, starts StarPU-MPI, and waits in `starpu_mpi_recv`. Rank 1 calls MPI_Recv and then starts.
+- Got: a hang (ended after 12 s). A message of one int does it too (one run).
+- Promise: A9; starpu-mpi.md, "Once a transfer or barrier has been pending for 0.2 s, a thread enters MPI every 10 ms".
+- Cause: runtime.cpp:18 runs the join on the one aside thread, and `MpiProgress::enter` queues behind it. The join now goes through PMIx, so it no longer moves MPI.
+- Rule: probe from the PMIx wait, under the same conditions, or join on another thread. `Barriers::collectives_of` waits for the join too.
+
+## 7. OpenMP under GCC: the deputy runs no tasks, so a team of two hangs with an idle worker (deputy_runs_no_tasks.sh). New: 0.4 is right
+- Steps: the worker computes for 2 s. A callback leaves a detached task, and a later callback's task fulfils it. Nothing calls `block_on`.
+- Got: a hang (ended after 10 s).
+- Promise: A4. The known issue about detached tasks needs every worker in `block_on`, and its remedy, a free worker, does not help here.
+- Cause: thread 0 awaits the overdue callback's tasks (openmp_team.hpp:329). The only worker stays in the deputy's loop (:295) until that ends,
+  and never returns to OpenMP for the ready task.
+- Rule: a deputy with no job makes its successor and returns, so that ready tasks run in between.

@@ -58,3 +58,27 @@ they say "read". The rules are untried, except where stated. The scripts belong 
 - Promise: P7, G2, "A file may still end every row with a comma". The upgrade step covers only graphs that brought a warning.
 - Cause: tools/replay/graph/graph_file.cpp:250 needs one plain row, and a filled extra column leaves none if each row has a pair like `500,512`.
 - 0.4: runs it. This is new.
+
+## 8. A Slurm job whose folder was swapped for a backup gives 255 (`slurm_restored_folder_fails_job.sh`)
+- Steps: one task has ended with 0, and the job folder is swapped for an earlier copy. The other then ends with 0 too. No node
+  was lost, and no cause is printed.
+- Promise: O11; running.md#the-exit-status.
+- Cause: examples/slurm/job.sbatch:128 takes the file `oldest` as proof that no `succeeded-*` mark was lost, but a backup has it too.
+- Rule: also compare that file's inode and change time with those that it began with.
+- 0.4: holds. This is new.
+
+## 9. Under `run --hosts`, a cleaned job folder is never mended (`cleaner_hides_job_on_hosts.sh`)
+- Steps: a cleaner deletes the files in `--job-dir`. From then on, `status` and `abort` say "no job has used the folder", and the
+  job runs on. An earlier run's backup that is copied over it also leaves the job out of their reach (1 run).
+- Promise: V14, O13; CHANGELOG, "It puts back what a cleaner takes from the job folder".
+- Cause: tools/launch/remote_folder.cpp:27 to 35 write those files once.
+- 0.4: has it too.
+
+## Leads
+
+- No document says how to back up a running job. Of 96 plain `tar` runs on a job that saves without pause, two (status 1) got
+  nothing new, so the merged backup gave an old step. 40 of 96 `rsync` runs (status 24) gave a backup that was refused.
+- `landfall keeper DIR &` still exits if the ranks have yet to make DIR, and the job then fails for lack of a keeper (1 run).
+- `from_mpi_mixed` without `mpirun` aborts with "PMIX_RANK is set, but LANDFALL_SIZE is not". 0.4 has the same check (read).
+- Not run: NFS, `mpirun` under faults, `dpkg -i` over 0.4's package, parts of version 1, backups restored by another user,
+  and the preloaded StarPU-MPI library.
