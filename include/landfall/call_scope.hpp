@@ -32,6 +32,11 @@ class [[gnu::visibility("default")]] CallScope {
     scope->handle_return(std::move(owner));
   }
 
+  /// For what a call that has returned may have shared with its tasks.
+  static void keep(std::shared_ptr<const void> shared) {
+    if (innermost_ != nullptr) innermost_->handle_return(std::move(shared));
+  }
+
   /// For a job that runs others, so that each of them can have a scope of its own.
   static void run_part(const Job* whole, Job* part);
 
@@ -50,5 +55,13 @@ class [[gnu::visibility("default")]] CallScope {
 
   CallScope* outer_ = std::exchange(innermost_, this);
 };
+
+#if defined(_OPENMP) && !defined(__clang__) && !defined(LANDFALL_IS_BEING_BUILT)
+namespace detail {
+// GCC's OpenMP tasks reach a lambda's captures through the lambda. Any code that can make such
+// tasks sets this on loading, since the adapter may come later, in a plug-in.
+inline const bool shares_closures = (CallScope::share_closures(), true);
+}  // namespace detail
+#endif
 
 }  // namespace landfall

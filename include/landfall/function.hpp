@@ -84,8 +84,9 @@ class Function<void(Args...)> {
       place(detail::Boxed<F>{std::make_unique<F>(std::move(callable))});
     }
 #ifndef LANDFALL_IS_BEING_BUILT  // Its own closures make no tasks. They only lead to the program's.
-    if constexpr (!std::is_empty_v<F> && !std::is_pointer_v<F>) {
-      if (CallScope::shares_closures() && sleeper() == std::thread::id()) share();
+    constexpr bool has_captures = !std::is_empty_v<F> && !std::is_pointer_v<F>;
+    if constexpr (has_captures || sizeof...(Args) > 0) {
+      if (CallScope::shares_closures() && sleeper() == std::thread::id()) share(has_captures);
     }
 #endif
   }
@@ -160,12 +161,14 @@ class Function<void(Args...)> {
     std::tuple<Args...> arguments;
   };
 
-  [[gnu::noinline]] void share() {
+  [[gnu::noinline]] void share(bool has_captures) {
     Function own(std::move(*this));  // A constructor that throws would not destroy it.
-    place([shared = std::make_shared<Function>(std::move(own))](Args&&... args) {
+    place([shared = std::make_shared<Function>(std::move(own)), has_captures](Args&&... args) {
       if (!CallScope::is_on_this_thread()) return (*shared)(std::forward<Args>(args)...);
       const auto call = std::make_shared<Call>(shared, std::forward<Args>(args)...);
-      CallScope::call(call, [&] { call->make(); });
+      if (has_captures) return CallScope::call(call, [&] { call->make(); });
+      call->make();  // It owns none of the closures that it calls, so the scope must hear of those.
+      CallScope::keep(call);
     });
   }
 

@@ -25,8 +25,6 @@ namespace landfall::openmp::detail {
 inline constexpr bool tasks_use_closures = false;
 #else
 inline constexpr bool tasks_use_closures = true;
-// It is set on loading, since a program may make a callback before its queue.
-inline const bool shares_closures = (CallScope::share_closures(), true);
 #endif
 
 /// Runs jobs so that their closures outlive their tasks.
