@@ -12,6 +12,7 @@ only possible rescue would break.
 | A callback cancels the callbacks' context. This ends the process, with the cause | Reset the context, or use one from a pool | A task group stays a child of the context in which it was first used, so the cancel has dropped other callbacks' tasks. A context for each callback [needs oneTBB's private types](onetbb-public-interface.md) |
 | Below `MPI_THREAD_MULTIPLE`, the program's own MPI requests must move while it spins on a flag | Enter MPI whenever StarPU-MPI's thread would: [the attempt](patches/enter-mpi-beside-a-busy-thread.patch) | One that is inside MPI while a receive is pending, which spins too. [Over UCX it crashed](bugs/adapters-08-own-mpi-stalls.md) |
 | The same | Raise the level inside `MPI_Init_thread` | One that uses windows over TCP. With Open MPI 4.1.4 and `--mca osc ^ucx`, a plain MPI program's `MPI_Win_create` succeeded at `MPI_THREAD_SERIALIZED`, and aborted at `MPI_THREAD_MULTIPLE` |
+| A rank waits by testing, for a sender that its full early budget holds, or for a barrier that waits for its half of a transfer | Take a rank that has done nothing in StarPU for 8 s as stuck | One that computes there, and tests now and then to move a request. Its budget would not hold, and the barrier would leave a transfer that the program counts on |
 | With no table of names from PMIx, as under `srun`, ranks start StarPU-MPI in turn below `MPI_THREAD_MULTIPLE` | Finish the exchange at the program's next wait in StarPU | One whose rank computes after its start. Its peers have joined by then, and lose it |
 | With no such table, it starts before `MPI_Comm_dup` on one rank, and after it on another | Exchange the addresses inside `MPI_Init`, or by point-to-point messages | One with ranks that lack the library, or with a receive of `MPI_ANY_TAG` |
 
@@ -24,8 +25,3 @@ They had callbacks wait in a `task_group` for later ones, on a full arena. That 
 |---|---|
 | `CallbacksRunWhileEveryThreadWaitsInsideACallback` | `EveryThreadMayBeInBlockOnInsideACallbackAndNoOtherStartsMeanwhile`, with the same arenas and rounds |
 | `HaveRoomForManyCallbacksThatWaitForALaterOne` | `ManyCallbacksMaySuspendUntilALaterOne` |
-
-## Left to try
-
-A get, a commit and a save have steps that run as jobs, and that do not say whom they wake. So `block_on` still needs a free
-thread for those.

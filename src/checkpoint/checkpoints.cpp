@@ -64,6 +64,8 @@ struct Checkpoints::State {
     ++pending;
     thread.run_at(
         {}, [this, has_callback, call = std::move(call), done = std::move(done)]() mutable {
+          const std::thread::id sleeper = done.sleeper();
+          waiter.work_for(sleeper);
           Completion end{
               .error = checkpoint::error_of(call), .peer = node.rank(), .ready_at = Clock::now()};
           // The other members may be waiting for this one's next step.
@@ -75,7 +77,8 @@ struct Checkpoints::State {
           auto tell = [done = std::move(done), end = std::move(end)]() mutable {
             done(std::move(end));
           };
-          has_callback ? detail::push(node, *Job::from(std::move(tell))) : tell();
+          has_callback ? detail::push(node, *Job::from(detail::Waking(sleeper, std::move(tell))))
+                       : tell();
         });
   }
 
@@ -149,10 +152,12 @@ void Checkpoints::restore(const View& view, std::vector<PartId> parts,
   const auto result = std::make_shared<Restored>();
   Callback then;
   if (callback) {
-    then = [result, callback = std::move(callback)](Completion done) mutable {
-      result->error = std::move(done.error);
-      callback(std::move(*result));
-    };
+    const std::thread::id sleeper = callback.sleeper();
+    then =
+        detail::Waking(sleeper, [result, callback = std::move(callback)](Completion done) mutable {
+          result->error = std::move(done.error);
+          callback(std::move(*result));
+        });
   }
   state_->post(
       [&state = *state_, view, parts = std::move(parts), result]() mutable {

@@ -40,12 +40,13 @@ class Published {
 std::vector<Pinned> fetch(const Group& group, std::span<const BlockName> names) {
   const auto fetched = std::make_shared<std::vector<Pinned>>();
   group.waiter().await([&](Callback then) {
+    const std::thread::id sleeper = then.sleeper();
     auto keep = [fetched, then = std::move(then)](Completion done,
                                                   std::vector<Pinned> all) mutable {
       *fetched = std::move(all);
       then(std::move(done));
     };
-    group.store().get_all({names.begin(), names.end()}, std::move(keep),
+    group.store().get_all({names.begin(), names.end()}, detail::Waking(sleeper, std::move(keep)),
                           {.priority = lowest_priority});
   });
   return std::move(*fetched);

@@ -36,9 +36,14 @@ class Group {
   std::vector<T> reduce(std::vector<T> values, How how) {
     const auto kept = std::make_shared<std::vector<T>>(std::move(values));
     waiter_.await([&](Callback done) {
-      collectives_.allreduce(*kept, how, [kept, done = std::move(done)](Completion end) mutable {
-        done(std::move(end));
-      });
+      const std::thread::id sleeper = done.sleeper();
+      Combiner combiner = Combiner::of<T>(how);
+      combiner.combine =
+          detail::Waking(sleeper, [combine = std::move(combiner.combine)](
+                                      auto... arguments) mutable { combine(arguments...); });
+      auto then = [kept, done = std::move(done)](Completion end) mutable { done(std::move(end)); };
+      collectives_.allreduce_bytes(*kept, std::move(combiner),
+                                   detail::Waking(sleeper, std::move(then)));
     });
     return std::move(*kept);
   }

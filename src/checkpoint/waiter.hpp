@@ -24,6 +24,10 @@ class Waiter {
   /// Ends all waits, now and later. Any thread may call it.
   void stop() const;
 
+  /// The waits from now on are steps of a call for which this thread, if any, is in `block_on`.
+  /// Their callbacks name it, so that they need no free worker.
+  void work_for(std::thread::id sleeper) const { state_->sleeper = sleeper; }
+
   /// Throws if the view has ended, a member has left or the node has closed.
   void require_view() const;
   /// As `block_on_success`. It is for the view's own operations, which end with the view.
@@ -40,6 +44,7 @@ class Waiter {
     std::uint64_t view = 0;
     Error views_end;
     bool is_stopped = false;
+    std::thread::id sleeper;  ///< Only the checkpoints' thread uses it.
   };
   using Outcome = std::shared_ptr<std::optional<Error>>;
 

@@ -56,6 +56,12 @@ Sources with(const Sources& ranks, Rank another) {
   return Sources::of(std::move(all));
 }
 
+/// A function of the library's own says so, by naming the same sleeper as the callback.
+void keep_on_workers_if_needed(Setting& setting, const Request& request) {
+  if (request.calls_the_program() && request.combiner.combine.sleeper() != setting.sleeper)
+    setting.sleeper = {};
+}
+
 }  // namespace
 
 struct Collectives::State {
@@ -92,6 +98,7 @@ struct Collectives::State {
                     .shared_tags = TagBlock::shared(first_number + number % most_under_way),
                     .name = fmt::format("{} {}", name_of(request.kind), number),
                     .callback = std::move(callback)};
+    keep_on_workers_if_needed(setting, request);
     std::string fault = seat ? request.fault(seat->members().size())
                              : fmt::format("rank {} is not a member", channel.rank());
     if (!fault.empty()) {
@@ -172,6 +179,7 @@ void Collectives::reduce_bytes(const Sources& contributors, Tag tag, MutableBuff
   auto [others, guarded] = state_->others_among(contributors);
   Setting setting = state_->tagged_setting("reduce", guarded, tag, std::move(callback), options);
   Request request{Kind::reduce, tile.bytes(), {}, std::move(combiner)};
+  keep_on_workers_if_needed(setting, request);
   if (std::string fault = fault_in(tag, request); !fault.empty()) {
     refuse(std::move(setting), std::move(fault));
   } else {
@@ -184,6 +192,7 @@ void Collectives::contribute_bytes(Rank owner, Tag tag, ConstBuffer values, Comb
   Setting setting = state_->tagged_setting("reduce", owner, tag, std::move(callback), options);
   const std::span bytes(const_cast<std::byte*>(values.bytes().data()), values.bytes().size());
   Request request{Kind::reduce, bytes, {}, std::move(combiner)};
+  keep_on_workers_if_needed(setting, request);
   if (std::string fault = fault_in(tag, request); !fault.empty()) {
     refuse(std::move(setting), std::move(fault));
   } else if (owner == state_->channel.rank()) {

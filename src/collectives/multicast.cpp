@@ -50,7 +50,9 @@ class Participant : public Operation {
             step = then(std::move(next))](const Error& error) mutable {
       Completion done{.peer = peer, .ready_at = Clock::now()};
       if (error) done.error = store::restated_for(name, error);
-      service->deliver([step = std::move(step), done]() mutable { step(done); }, done.error);
+      const std::thread::id sleeper = step.sleeper();
+      auto take = [step = std::move(step), done]() mutable { step(done); };
+      service->deliver(detail::Waking(sleeper, std::move(take)), done.error);
     };
   }
 

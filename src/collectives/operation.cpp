@@ -59,7 +59,12 @@ void Operation::start() {
 }
 
 Callback Operation::in_turn(Callback step) {
-  if (!setting_.needs_no_worker) return step;
+  if (!setting_.needs_no_worker) {
+    if (setting_.sleeper == std::thread::id()) return step;
+    return detail::Waking(setting_.sleeper, [step = std::move(step)](Completion done) mutable {
+      step(std::move(done));
+    });
+  }
   struct DueStep final : Job {
     explicit DueStep(Callback own_step) : step(std::move(own_step)) {}
     void run() noexcept override { std::unique_ptr<DueStep>(this)->step(std::move(done)); }

@@ -35,6 +35,8 @@ struct Setting {
   /// must then be short, and touch neither the program's code nor its memory. `begin` and
   /// `hand_over` still may.
   bool needs_no_worker = false;
+  /// The thread that waits for it in `block_on`, unless a step may run the program's code.
+  std::thread::id sleeper = callback.sleeper();
 };
 
 /// One rank's part in a collective: a series of sends and receives whose continuations run one at a
@@ -121,10 +123,7 @@ class Operation : public std::enable_shared_from_this<Operation> {
       if (operation_) --operation_->outstanding_;
     }
     std::shared_ptr<Operation> redeem() { return std::move(operation_); }
-    [[nodiscard]] std::thread::id sleeper() const {
-      const Setting& setting = operation_->setting_;
-      return setting.needs_no_worker ? setting.callback.sleeper() : std::thread::id();
-    }
+    [[nodiscard]] std::thread::id sleeper() const { return operation_->setting_.sleeper; }
 
    private:
     std::shared_ptr<Operation> operation_;

@@ -192,9 +192,11 @@ Function<void()> telling_of(const Channel& channel, const Error& failure, Functi
     untold = {Inside::core_of(channel)->loop.unheard_failures(),
               protocol::make_cause(failure.code, failure.message)};
   }
-  return [untold = std::move(untold), id = channel.id(), job = std::move(job)]() mutable {
-    tell_of_failure(std::move(untold), LeftTo::nobody, id, [&] { job(); });
-  };
+  const std::thread::id sleeper = job.sleeper();
+  return Waking(sleeper,
+                [untold = std::move(untold), id = channel.id(), job = std::move(job)]() mutable {
+                  tell_of_failure(std::move(untold), LeftTo::nobody, id, [&] { job(); });
+                });
 }
 
 void push(const Channel& channel, Job& job) { push(channel, Batch(&job)); }

@@ -11,6 +11,7 @@ class FunctionJob final : public Job {
     if (function_) function_();
     delete this;
   }
+  [[nodiscard]] std::thread::id sleeper() const override { return function_.sleeper(); }
 
  private:
   Function<void()> function_;

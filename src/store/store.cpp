@@ -20,10 +20,13 @@ void start_get(Service& service, Machine& machine, GetId id, std::span<const Blo
     if (!callback) return;
     result.ready_at = Clock::now();
     const Error failure = result.error;
-    service.deliver(
-        [callback = std::move(callback), result = std::move(result),
-         pins = std::move(pins)]() mutable { callback(std::move(result), std::move(pins)); },
-        failure);
+    const std::thread::id sleeper = callback.sleeper();
+    service.deliver(detail::Waking(sleeper,
+                                   [callback = std::move(callback), result = std::move(result),
+                                    pins = std::move(pins)]() mutable {
+                                     callback(std::move(result), std::move(pins));
+                                   }),
+                    failure);
   };
   const Rank size = service.channel().size();
   for (const BlockName& block : blocks) {

@@ -70,22 +70,21 @@ void ViewAgent::submit(Requests requests) {
 void ViewAgent::fail(Requests requests, const Error& error) {
   for (auto& asker : requests.askers) {
     --askers_;
-    if (asker) complete([asker = std::move(asker), error]() mutable { asker({error}); });
+    if (asker) complete(std::move(asker), {error});
   }
   for (PendingCommit& pending : requests.commits) {
     if (!pending.callback) continue;
     const Delivery delivery =
         error.code == ErrorCode::revoked ? Delivery::not_delivered : Delivery::unknown;
-    complete(
-        [callback = std::move(pending.callback), error, delivery, now = Clock::now()]() mutable {
-          callback({.error = error, .delivery = delivery, .ready_at = now});
-        });
+    complete(std::move(pending.callback),
+             {.error = error, .delivery = delivery, .ready_at = Clock::now()});
   }
 }
 
-void ViewAgent::complete(Function<void()> work) {
-  core_.command([work = std::move(work)](protocol::Engine& engine) mutable {
-    engine.ledger().add_job([work = std::move(work)]() mutable { with_one_exit([&] { work(); }); });
+void ViewAgent::queue(std::thread::id sleeper, Function<void()> work) {
+  core_.command([sleeper, work = std::move(work)](protocol::Engine& engine) mutable {
+    engine.ledger().add_job(
+        Waking(sleeper, [work = std::move(work)]() mutable { with_one_exit([&] { work(); }); }));
   });
 }
 

@@ -70,7 +70,14 @@ class ViewAgent {
   void submit(Requests requests);
   void fail(Requests requests, const Error& error);
   /// Queues `work` behind every completion that the engine has decided.
-  void complete(Function<void()> work);
+  template <typename Result>
+  void complete(Function<void(Result)> callback, Result result) {
+    const std::thread::id sleeper = callback.sleeper();
+    queue(sleeper, [callback = std::move(callback), result = std::move(result)]() mutable {
+      callback(std::move(result));
+    });
+  }
+  void queue(std::thread::id sleeper, Function<void()> work);
   void wake();
   /// With the mutex held.
   void ring();

@@ -255,9 +255,7 @@ void ViewAgent::Reporter::settle_commits() {
                                           pending.commit.number);
       agent_.fail(std::move(settled), {ErrorCode::revoked, why});
     } else if (pending.callback) {
-      agent_.complete([callback = std::move(pending.callback), now = Clock::now()]() mutable {
-        callback({.ready_at = now});
-      });
+      agent_.complete(std::move(pending.callback), {.ready_at = Clock::now()});
     }
   }
 }
@@ -269,7 +267,7 @@ void ViewAgent::Reporter::hand_over(const membership::ViewStart& start) {
   const View view(std::make_shared<ViewState>(core_.shared_from_this(), start));
   for (auto& asker : std::exchange(requests_.askers, {})) {
     --agent_.askers_;
-    if (asker) agent_.complete([asker = std::move(asker), view]() mutable { asker({{}, view}); });
+    if (asker) agent_.complete(std::move(asker), {{}, view});
   }
   may_regroup_ = is_view_over_ = false;
 }

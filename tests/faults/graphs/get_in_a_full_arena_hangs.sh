@@ -4,7 +4,7 @@
 # Known issue: the get hangs
 source "$(dirname "$0")/../adapters/lib.sh"
 build full_arena -ltbb
-job 60 -n 1 -- ./full_arena get
-has log wait=stuck && bug "the get hangs"
-has log wait=ok || broken "no result"
+job 15 -n 1 -- ./full_arena get
+case $? in 124 | 137) has log wait=begun && bug "the get hangs" ;; esac
+[ "$(grep -c wait=ok log)" = 1 ] || broken "no result"
 holds "the get ended"

@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # A model-made test of block_on for a save in a oneTBB callback, with no thread free.
 # CONTROL=1 has one more thread.
-# Known issue: the save hangs
 source "$(dirname "$0")/../adapters/lib.sh"
 build full_arena -ltbb
-job 60 -n 1 -- ./full_arena save
-has log wait=stuck && bug "the save hangs"
-has log wait=ok || broken "no result"
+for folder in saves ""; do
+  job 60 -n 2 -- ./full_arena save "$folder"
+  case $? in 124 | 137) has log wait=begun && bug "the save hangs" ;; esac
+  [ "$(grep -c wait=ok log)" = 2 ] || broken "no result"
+done
 holds "the save ended"
