@@ -283,7 +283,9 @@ class ArenaTasks final : public ReadyQueue, private Job {
     const std::lock_guard lock(mutex_);
     const StackExtent stack = stacks_.around(frame);
     const auto above = running_.upper_bound(frame);
-    const bool is_inside_a_job = above != running_.end() && stack.holds(above->first);
+    const bool is_inside_a_job =
+        above != running_.end() &&
+        (stack.holds(above->first) || stacks_.is_called_from(above->first, frame));
     const bool is_half_used = stack.is_half_used_at(frame);
     const auto waited = watchdog_.waited();
     // In a stall, a tick lets jobs gather, so that each does not get a stack of its own.

@@ -2,6 +2,7 @@
 
 #include <execinfo.h>
 #include <pthread.h>
+#include <unwind.h>
 
 #include <array>
 #include <cstddef>
@@ -41,7 +42,8 @@ struct StackExtent {
 /// The stacks that a runtime's threads have been seen on, among which they may switch.
 class KnownStacks {
  public:
-  /// A stack that is no thread's own is taken to have `other_bytes` left when it is first seen.
+  /// A stack that is no thread's own is taken to have `other_bytes` left when it is first seen,
+  /// and twice as many in all.
   explicit KnownStacks(std::size_t other_bytes) : other_bytes_(other_bytes) {}
 
   /// A stack counts from the highest frame that was seen on it, since a thread's own begins with
@@ -54,6 +56,25 @@ class KnownStacks {
                                          ? known->second.lowest != own.lowest
                                          : known->second.is_half_used_at(frame) && has_few_frames();
     return is_of_a_freed_stack ? begin_at(frame) : known->second;
+  }
+
+  /// Whether `outer` lies in a caller of `frame`, which is the present one. `around` only guesses
+  /// where a stack that is no thread's own begins, and a large frame misleads it.
+  [[nodiscard]] bool is_called_from(const void* outer, const void* frame) const {
+    struct Search {
+      std::uintptr_t outer;
+      bool is_passed = false;
+    } search{reinterpret_cast<std::uintptr_t>(outer)};
+    const StackExtent& own = StackExtent::of_this_thread();
+    if (own.holds(frame)) return own.holds(outer);
+    if (search.outer - reinterpret_cast<std::uintptr_t>(frame) > 2 * other_bytes_) return false;
+    const auto visit = [](_Unwind_Context* caller, void* state) {
+      auto& [address, is_passed] = *static_cast<Search*>(state);
+      is_passed = _Unwind_GetCFA(caller) > address;
+      return is_passed ? _URC_END_OF_STACK : _URC_NO_REASON;
+    };
+    _Unwind_Backtrace(visit, &search);
+    return search.is_passed;
   }
 
  private:
