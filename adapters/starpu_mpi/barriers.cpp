@@ -108,6 +108,11 @@ bool Barriers::are_pending() {
   return !pending_.empty();
 }
 
+bool Barriers::hold_the_program() {
+  const std::lock_guard lock(mutex_);
+  return !std::ranges::all_of(pending_, &Barrier::stands_in);
+}
+
 std::vector<Rank> Barriers::awaited_members() {
   const std::lock_guard lock(mutex_);
   std::vector<Rank> ranks;

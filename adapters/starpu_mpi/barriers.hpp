@@ -44,6 +44,8 @@ class Barriers {
   /// That includes a send that needs a larger early budget, since the program may reuse its memory.
   void settle(const std::vector<int>& members);
   bool are_pending();
+  /// Whether one is pending that is no stand-in's.
+  bool hold_the_program();
   [[nodiscard]] bool wait_for_outsiders() const { return new_work_ != NewWork::none; }
   /// Whether it does so where StarPU's own barrier would hardly ever.
   [[nodiscard]] bool wait_out_of_caution() const { return new_work_ == NewWork::unlikely; }

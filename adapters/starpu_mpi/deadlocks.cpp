@@ -132,8 +132,7 @@ Deadlocks::MpiStand Deadlocks::idle_in_mpi_at() {
   MpiStand stand;
   MpiWait::if_in_one([&](std::uint64_t wait) {
     const Transfers::Counts counts = transfers_.counts();
-    if (counts.pending == counts.resting + counts.unready &&
-        (starpu_is_initialized() == 0 || starpu_task_nready() == 0))
+    if (counts.pending == counts.resting + counts.unready && !has_tasks())
       stand.emplace(wait, counts.changes);
   });
   return stand;

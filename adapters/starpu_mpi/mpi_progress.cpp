@@ -30,7 +30,17 @@ bool is_asleep(pid_t thread) {
   return false;
 }
 
+/// Call it under `inside_mpi`. A task or another thread may call MPI while one thread waits.
+bool is_mpi_free(const Transfers::Counts& counts, bool is_in_a_barrier, pid_t starter) {
+  const bool starpu_would_poll = counts.resting > counts.over_budget;
+  if (starpu_would_poll) return waits > 0 || is_asleep(starter);
+  if (waits == 0 || has_tasks()) return false;
+  return is_in_a_barrier || (counts.over_budget > 0 && is_asleep(starter));
+}
+
 }  // namespace
+
+bool has_tasks() { return starpu_is_initialized() != 0 && starpu_task_nready() > 0; }
 
 bool threads_may_share_mpi() {
   int level = MPI_THREAD_SINGLE;
@@ -57,8 +67,8 @@ bool ProgramWaits::for_a_send_since(std::chrono::steady_clock::time_point time) 
   return last_wait_for_a_send.load() > time;
 }
 
-MpiProgress::MpiProgress(Transfers& transfers, std::function<bool()> is_needed)
-    : transfers_(transfers), is_needed_(std::move(is_needed)) {}
+MpiProgress::MpiProgress(Transfers& transfers, std::function<bool()> is_in_a_barrier)
+    : transfers_(transfers), is_in_a_barrier_(std::move(is_in_a_barrier)) {}
 
 void MpiProgress::lend_a_moment() {
   if (!wants_a_moment_.exchange(false)) return;
@@ -67,7 +77,7 @@ void MpiProgress::lend_a_moment() {
 }
 
 std::chrono::milliseconds MpiProgress::look() {
-  const bool is_needed = is_needed_();
+  const bool is_needed = transfers_.counts().pending > 0 || is_in_a_barrier_();
   if (!std::exchange(was_needed_, is_needed) || !is_needed) return 100ms;
   wants_a_moment_ = !may_share_;
   if (!entry_.valid() || entry_.wait_for(0s) == std::future_status::ready) entry_ = enter();
@@ -78,12 +88,11 @@ std::future<void> MpiProgress::enter() {
   std::promise<void> done;
   std::future<void> future = done.get_future();
   transfers_.run_aside([&transfers = transfers_, may_share = may_share_, starter = starter_,
-                        done = std::move(done)]() mutable {
+                        is_in_a_barrier = is_in_a_barrier_, done = std::move(done)]() mutable {
     // None of these can end meanwhile, since this thread ends them.
     const Transfers::Counts counts = transfers.counts();
-    const bool starpu_would_poll = counts.resting > counts.over_budget;
     const std::lock_guard lock(inside_mpi);
-    if (may_share || waits > 0 || (starpu_would_poll && is_asleep(starter))) probe();
+    if (may_share || is_mpi_free(counts, is_in_a_barrier(), starter)) probe();
     done.set_value();
   });
   return future;

@@ -13,6 +13,8 @@
 // for as long as a transfer is pending, and programs count on that.
 namespace landfall::starpu_mpi {
 
+/// Whether any is ready or running. StarPU must not shut down during the call.
+bool has_tasks();
 bool threads_may_share_mpi();
 
 /// While it lives, its thread is in a wait, and makes no call of MPI.
@@ -33,11 +35,11 @@ class ProgramWaits {
 };
 
 /// Enters MPI now and then, once transfers or barriers have been pending for a while. Unless
-/// threads may share MPI, it does so only while the program waits in StarPU, or sleeps at a time
-/// when StarPU-MPI's own thread would be inside MPI.
+/// threads may share MPI, it does so only while the program waits in StarPU or sleeps, and at a
+/// time when it could make no call of its own on StarPU-MPI.
 class MpiProgress {
  public:
-  MpiProgress(Transfers& transfers, std::function<bool()> is_needed);
+  MpiProgress(Transfers& transfers, std::function<bool()> is_in_a_barrier);
 
   /// For a program that waits by testing, and so is seldom found inside a call.
   void lend_a_moment();
@@ -47,7 +49,7 @@ class MpiProgress {
   std::future<void> enter();
 
   Transfers& transfers_;
-  std::function<bool()> is_needed_;
+  std::function<bool()> is_in_a_barrier_;
   const bool may_share_ = threads_may_share_mpi();
   const pid_t starter_ = gettid();
   std::atomic<bool> wants_a_moment_{false};

@@ -11,8 +11,7 @@ Runtime::Runtime(MPI_Comm job)
     : options_(options_for(job, [this](bool uses_mpi) { exchange_uses_mpi_.set_value(uses_mpi); })),
       communicators_(job) {
   MpiWait::watch_this_thread();
-  mpi_progress_.emplace(
-      *transfers_, [this] { return transfers_->counts().pending > 0 || barriers_.are_pending(); });
+  mpi_progress_.emplace(*transfers_, [this] { return barriers_.hold_the_program(); });
   const bool may_share_mpi = threads_may_share_mpi();
   std::future<bool> uses_mpi = exchange_uses_mpi_.get_future();
   std::packaged_task<Node()> joining([this] { return join(); });
