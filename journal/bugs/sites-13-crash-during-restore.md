@@ -10,4 +10,4 @@ stage or `landfall retire` could do the same.
 **Test.** `crash_during_restore_forks_log.sh`, `LogInAFolder.OfALauncherGivesNoLostIndexOutAgain`.
 
 **Cost.** One local call for each such entry. With `--link`, the keeper is another process, so the launcher's
-own entries are not covered.
+own entries were not covered: see known-crash-during-restore-under-link.md.

@@ -12,6 +12,7 @@
 #include "cli/commands.hpp"
 #include "cli/job_argument.hpp"
 #include "launch/job_id.hpp"
+#include "launch/shared_copy.hpp"
 #include "launch/system.hpp"
 #include "membership/abort.hpp"
 #include "membership/keeper.hpp"
@@ -38,12 +39,17 @@ void serve_until_obsolete(membership::Keeper& keeper) {
   }
 }
 
-[[noreturn]] void keep(const std::string& job_dir, membership::KeeperSettings settings) {
+[[noreturn]] void keep(const std::string& job_dir, membership::KeeperSettings settings,
+                       const std::string& shared_copy) {
   Options launch = reach_job(job_dir);
   launch.interface = launch::variable("LANDFALL_INTERFACE");
   launch::raise_descriptor_limit();
   for (bool is_first = true;; is_first = false) {
-    membership::Keeper keeper(launch, membership::storage_for_keeper(launch), settings);
+    const auto storage = shared_copy.empty()
+                             ? membership::storage_for_keeper(launch)
+                             : std::make_shared<membership::KeptFolder>(
+                                   job_dir, launch::with_shared_copy(job_dir, shared_copy));
+    membership::Keeper keeper(launch, storage, settings);
     settings.port = keeper.port();
     if (is_first) fmt::print("LANDFALL_KEEPER={}\n", keeper.address());
     std::fflush(stdout);
@@ -279,9 +285,12 @@ void add_keeper_command(CLI::App& app) {
   const CLI::Option* of_launcher = command->add_flag("--of-launcher")->group("");
   const auto min_ranks = std::make_shared<Rank>();
   command->add_option("--min-ranks", *min_ranks)->group("");
+  const auto shared_copy = std::make_shared<std::string>();
+  command->add_option("--shared-copy", *shared_copy)->group("");
   command->callback([=] {
     keep(*job_dir,
-         {*port, std::chrono::seconds(*wait), ignores->empty(), !of_launcher->empty(), *min_ranks});
+         {*port, std::chrono::seconds(*wait), ignores->empty(), !of_launcher->empty(), *min_ranks},
+         *shared_copy);
   });
 }
 

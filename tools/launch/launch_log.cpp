@@ -3,6 +3,7 @@
 #include "bootstrap/background.hpp"
 #include "bootstrap/directory/full_folder.hpp"
 #include "launch/output_relay.hpp"
+#include "launch/shared_copy.hpp"
 #include "launch/system.hpp"
 
 namespace landfall::launch {
@@ -59,8 +60,9 @@ LaunchLog::LaunchLog(const Options& launch, const membership::KeeperSettings& se
   thread_ = std::jthread(std::move(task));
 }
 
-LaunchLog::LaunchLog(const Options& launch, const ProcessSpec& keeper)
-    : storage_(membership::storage_in_folder(launch.job_dir)), launch_(launch), process_(keeper) {}
+LaunchLog::LaunchLog(const Options& launch, const ProcessSpec& keeper,
+                     const std::string& shared_copy)
+    : storage_(with_shared_copy(launch.job_dir, shared_copy)), launch_(launch), process_(keeper) {}
 
 LaunchLog::~LaunchLog() {
   if (!thread_.request_stop() || !membership::uses_folder(launch_)) return;

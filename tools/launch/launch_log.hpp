@@ -21,7 +21,8 @@ class LaunchLog {
   /// With a keeper on a thread. The arguments are as for `membership::Keeper`.
   explicit LaunchLog(const Options& launch, const membership::KeeperSettings& settings = {});
   /// With `landfall keeper` as a process, since no thread can enter ranks' own networks.
-  LaunchLog(const Options& launch, const ProcessSpec& keeper);
+  /// That must be given the same `shared_copy`.
+  LaunchLog(const Options& launch, const ProcessSpec& keeper, const std::string& shared_copy);
 
   ~LaunchLog();
 

@@ -103,17 +103,19 @@ void LocalJob::start_keeper(const std::string& landfall_command, const Recovery&
                                                    .min_ranks = recovery.min_ranks});
     return;
   }
+  const std::string copy = state_->guardian.scratch();
   state_->log.emplace(
       Options{.job_dir = job_dir(), .job_id = state_->id},
       ProcessSpec{.command = on_switch(
                       {"/bin/sh", "-c", outlive_warnings, "landfall", landfall_command, "keeper",
-                       job_dir(), "--ignore-crashes", "--of-launcher",
+                       job_dir(), "--ignore-crashes", "--of-launcher", "--shared-copy", copy,
                        fmt::format("--min-ranks={}", recovery.min_ranks),
                        fmt::format("--await-restarts={}", recovery.replacement_time().count())}),
                   .environment = {{"LANDFALL_INTERFACE", interface()}},
                   .output = "/dev/null",
                   .errors = "/dev/null",
-                  .registry = state_->guardian.registry()});
+                  .registry = state_->guardian.registry()},
+      copy);
 }
 
 void LocalJob::stop_keeper() { state_->log.reset(); }
