@@ -24,3 +24,6 @@ are the program's own, so nothing tells the job from `landfall run -- hostname`.
 **A second form.** The child of a script inside the container printed no line, since its shell had set `PWD` and was its
 parent. The same signs are now read from each ancestor that shares its standard error. A script on a terminal is left out,
 or every program in `docker run -it` would print the line. Test: sites/scripts_in_containers_run_alone.sh.
+
+**A third form.** A script on a terminal, as under `docker run -t`, now counts too. What keeps the line out of
+`docker run -it` is the interactive shell, which is known by its ignoring SIGTSTP. Test: sites/containers_on_terminals_run_alone.sh.

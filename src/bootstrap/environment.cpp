@@ -231,8 +231,7 @@ void read_name(Options& options) {
     options.stage = stage->value;
   } else if (is_child_of_a_rank()) {
     options.stage.reset();
-    if (options.size == 1)
-      options.stage = fmt::format("{}{:016x}", unnamed_stage, random_value<std::uint64_t>());
+    if (options.size == 1) options.stage = make_unnamed_stage();
   }
 }
 

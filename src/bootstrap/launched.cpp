@@ -1,9 +1,12 @@
 #include "bootstrap/launched.hpp"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <csignal>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -11,6 +14,8 @@
 
 #include "bootstrap/environment.hpp"
 #include "bootstrap/failure.hpp"
+#include "bootstrap/notes.hpp"
+#include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
 
 namespace landfall::bootstrap {
@@ -27,6 +32,7 @@ struct Process {
     for (std::string key, value; status >> key && std::getline(status, value);) {
       if (key == "Name:") name = trim(value);
       if (key == "PPid:") parent = trim(value);
+      if (key == "SigIgn:") ignored_signals = std::strtoull(value.c_str(), nullptr, 16);
     }
     std::getline(std::ifstream("/proc/" + id + "/cmdline"), title, '\0');
     std::ifstream environment("/proc/" + id + "/environ");
@@ -40,10 +46,14 @@ struct Process {
     return parse_number<std::uint32_t>(trim(split(title, '.').back(), "] ")).has_value();
   }
 
+  /// A shell that takes a person's commands does not let Ctrl-Z stop it.
+  [[nodiscard]] bool is_interactive() const { return (ignored_signals >> (SIGTSTP - 1) & 1) != 0; }
+
   std::string id;
   std::string name;
   std::string parent = "0";
   std::string title;
+  std::uint64_t ignored_signals = 0;
   std::map<std::string, std::string> variables;
 };
 
@@ -83,6 +93,20 @@ bool holds_a_rank_mark() {
 
 }  // namespace
 
+std::string make_unnamed_stage() {
+  return fmt::format("{}{:016x}", unnamed_stage, random_value<std::uint64_t>());
+}
+
+Options with_a_free_stage(Options options) {
+  if (options.size > 1 || is_set(meeting_variable) || !is_set(notes_variable) ||
+      !is_set(shared_stage_variable) || options.stage != launchers_variable(shared_stage_variable))
+    return options;
+  // The job's own marks would not do, since two programs may start at once.
+  const std::string claim = launchers_variable(notes_variable) + ".stage";
+  if (::mkdir(claim.c_str(), S_IRWXU) != 0 && errno == EEXIST) options.stage = make_unnamed_stage();
+  return options;
+}
+
 bool is_child_of_a_rank() {
   if (is_set(pid_variable)) return names_another_process(pid_variable);
   if (is_under_another_launcher()) return is_child_of_an_mpi_rank();
@@ -98,11 +122,13 @@ bool may_be_a_daemons() {
   const fs::path own = "/proc/self/fd/2";
   std::error_code ignored;
   const fs::path errors = fs::read_symlink(own, ignored);
-  if (!fs::is_socket(own, ignored) && !fs::is_fifo(own, ignored)) return false;
-  const bool is_a_shells = fs::is_fifo(own, ignored) && !errors.is_absolute();
+  const bool is_a_terminal = ::isatty(STDERR_FILENO) == 1;
+  if (!is_a_terminal && !fs::is_socket(own, ignored) && !fs::is_fifo(own, ignored)) return false;
+  const bool is_a_shells = is_a_terminal || (fs::is_fifo(own, ignored) && !errors.is_absolute());
   for (Process process("self");
        fs::read_symlink("/proc/" + process.id + "/fd/2", ignored) == errors;
        process = Process(process.parent)) {
+    if (is_a_terminal && process.is_interactive()) return false;
     if (process.parent == "0" || (!is_a_shells && !process.variables.contains("PWD"))) return true;
   }
   return false;

@@ -220,7 +220,8 @@ bootstrap::Membership join_as_rank(const Options& options, Roster& abandoned) {
 
 }  // namespace
 
-bootstrap::Membership join(const Options& options) {
+bootstrap::Membership join(const Options& given) {
+  const Options options = bootstrap::with_a_free_stage(given);
   Roster abandoned;
   if (!options.spare && !options.restarted) return join_as_rank(options, abandoned);
   for (Options as_rank = options;;) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "bootstrap/launched.hpp"
 #include "cli/commands.hpp"
 #include "launch/agent.hpp"
 #include "launch/job_id.hpp"
@@ -42,6 +43,9 @@ int run(const RunArguments& arguments) {
   launch::Environment environment;
   if (recovery.is_on()) environment["LANDFALL_RECOVERS"] = "1";
   if (!arguments.stage.empty()) environment["LANDFALL_STAGE"] = arguments.stage;
+  const std::string stage =
+      arguments.stage.empty() ? launch::variable("LANDFALL_STAGE") : arguments.stage;
+  environment[bootstrap::shared_stage_variable] = recovery.is_on() ? "" : stage;
   if (arguments.hosts_file) {
     const launch::Command remote_start =
         arguments.remote_start
