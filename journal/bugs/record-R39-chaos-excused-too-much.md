@@ -25,7 +25,6 @@ Two runs of seed 102 on one core with nothing planted gave no `no_hang`.
 Its cuts of 10.5 and 11.7 s had a relay for part of the time, and its rank that was stopped for 10.6 s was replaced after 0.05 s.
 Nobody was lost for silence. The older checker reported those cuts only because it knew nothing of relays.
 
-**Still open.** The checker does not see the library's own threads wait for a core: `record/chaos_blames_a_starved_rank`.
-A collective, a get and a message whose other half is not yet posted still get all late turns, but such a run is no pass.
+**Still open.** A collective, a get and a message whose other half is not yet posted still get all late turns, but such a run is no pass.
 
 **Cost.** Up to four reads of `/proc` every 10 ms in each process of the load. None in the library.

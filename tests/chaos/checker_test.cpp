@@ -381,6 +381,18 @@ TEST_F(Checker, PauseUnderFiveSecondsLosesAPeer) {
   breaks("healthy_pair");
 }
 
+TEST_F(Checker, ALossIsUnjudgedOnlyIfOneEndHasJustWaitedFourSecondsForACore) {
+  apart(0, 1, 26, 27);
+  starve(2, 20, 26);
+  starve(1, 5, 15);
+  starve(1, 22.1, 26);
+  starve(1, 26.5, 35);
+  breaks("healthy_pair");
+  starve(1, 20, 22);
+  passes();
+  EXPECT_EQ(verdict().unjudged_waits, 1);
+}
+
 TEST_F(Checker, HiccupsThatAddUpMayLoseAPeer) {
   fault(Kind::stop, 1, 10, 14);
   fault(Kind::cut, 0, 14, 16, only(1));

@@ -79,6 +79,10 @@ class Story {
     processes_[process].turns.push_back({at(from), at(from), at(to)});
   }
 
+  void starve(std::size_t process, double from, double to) {
+    processes_[process].starvations.push_back({at(from), at(to)});
+  }
+
   /// More of a tile has arrived.
   void grow(std::size_t process, Rank source, double seconds) {
     processes_[process].growths.push_back({at(seconds), source, 1 << 20});
@@ -132,14 +136,15 @@ class Story {
     std::vector<Sample> samples{};
     std::vector<Turn> turns{};
     std::vector<Growth> growths{};
+    std::vector<Starvation> starvations{};
     bool ended = false;
   };
 
   static Life life_of(const Process& process) {
     Life life{
-        process.rank,   process.number,  {process.operations.begin(), process.operations.end()},
-        process.notes,  process.samples, process.turns,
-        process.growths};
+        process.rank,    process.number,     {process.operations.begin(), process.operations.end()},
+        process.notes,   process.samples,    process.turns,
+        process.growths, process.starvations};
     const auto order_at = [](Micros time_us) {
       return static_cast<std::uint32_t>(time_us - at(0));
     };

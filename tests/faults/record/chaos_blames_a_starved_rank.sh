@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # All threads of one rank of `landfall chaos` wait for a core, behind busy loops, until its peers lose it. The promises allow that loss.
 # The run must not pass, but it must name the machine and not report a violation. CONTROL=1: no busy loops.
-# Known issue: it reported .*healthy_pair
 # Heavy: 32 loops keep a core busy for 15 s.
 source "$(dirname "$0")/lib.sh"
 core=$(taskset -cp $$ | grep -o '[0-9]*$')

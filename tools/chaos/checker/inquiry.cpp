@@ -51,6 +51,17 @@ Inquiry::Inquiry(const History& evidence, Leeway leeway)
   });
 }
 
+bool Inquiry::was_starved(Rank one, Rank other, Micros at_us) const {
+  return std::ranges::any_of(history.lives, [&](const Life& life) {
+    if (life.rank != one && life.rank != other) return false;
+    std::vector<Span> waits;
+    waits.reserve(life.starvations.size());
+    for (const Starvation& wait : life.starvations) waits.push_back({wait.start_us, wait.end_us});
+    const Micros deadline_us = timeline.deadline_us();
+    return time_outside(joined(waits), at_us - deadline_us, at_us) < deadline_us * 6 / 10;
+  });
+}
+
 void Inquiry::violation(std::string_view rule, Micros at_us, std::string account) {
   verdict.breaches[std::string(rule)].add(at_us, std::move(account));
 }

@@ -40,6 +40,10 @@ class Inquiry {
   void violation(std::string_view rule, Micros at_us, std::string account);
   void violation(std::string_view rule, Posted posted, std::string_view account);
 
+  /// Whether one of those ranks waited for a core, in the deadline before `at_us`, for as long as
+  /// the promises call a pause.
+  [[nodiscard]] bool was_starved(Rank one, Rank other, Micros at_us) const;
+
   /// When it completed, or else the last time at which it is known to have been pending.
   [[nodiscard]] Micros end_us(Posted posted) const {
     return posted->done() ? posted->ready_us : timeline.recorded_us(*posted.life);

@@ -50,6 +50,10 @@ void check_cause(Inquiry& inquiry, const Life& life, const Note& loss) {
       follows_a_fault(inquiry, life, loss) || follows_the_peers_loss(inquiry, life, loss)) {
     return;
   }
+  if (inquiry.was_starved(life.rank, loss.peer, loss.at_us)) {
+    ++inquiry.verdict.unjudged_waits;
+    return;
+  }
   inquiry.violation(
       "healthy_pair", loss.at_us,
       fmt::format("{} lost rank {} at {} (\"{}\"), with nothing worse than a hiccup between them",

@@ -146,6 +146,13 @@ struct Growth {
   enum class Kind : std::uint8_t { seen = 1 } kind{};
 };
 
+/// One of the library's threads waited for a core.
+struct Starvation {
+  Micros start_us = 0;
+  Micros end_us = 0;
+  enum class Kind : std::uint8_t { seen = 1 } kind{};
+};
+
 /// What the process held at one moment.
 struct Sample {
   Micros at_us = 0;

@@ -28,6 +28,7 @@ IncarnationFiles::IncarnationFiles(const std::filesystem::path& folder, Rank ran
   samples = named("samples");
   turns = named("turns");
   growths = named("growths");
+  starvations = named("starvations");
   output = named("log");
 }
 
@@ -55,8 +56,9 @@ History History::read(const std::filesystem::path& folder) {
       const IncarnationFiles files(folder, rank, number);
       history.lives.push_back({rank, number, read_log<Operation>(files.operations),
                                read_log<Note>(files.notes), read_log<Sample>(files.samples),
-                               read_log<Turn>(files.turns), read_log<Growth>(files.growths)});
-      // A process makes all of its files before its first note. Without turns and growths, which
+                               read_log<Turn>(files.turns), read_log<Growth>(files.growths),
+                               read_log<Starvation>(files.starvations)});
+      // A process makes all of its files before its first note. Without the last three, which
       // 0.4 did not record, the rules are only stricter.
       if (history.lives.back().notes.empty()) continue;
       require(files.operations);

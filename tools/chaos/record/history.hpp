@@ -17,6 +17,7 @@ struct IncarnationFiles {
   std::filesystem::path samples;
   std::filesystem::path turns;
   std::filesystem::path growths;
+  std::filesystem::path starvations;
   std::filesystem::path output;
 };
 
@@ -36,6 +37,7 @@ struct Life {
   std::vector<Sample> samples{};
   std::vector<Turn> turns{};
   std::vector<Growth> growths{};
+  std::vector<Starvation> starvations{};
 
   [[nodiscard]] const Note* first(Happening kind) const;
   /// `never` if it did not happen.

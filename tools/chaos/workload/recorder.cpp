@@ -16,6 +16,7 @@ Recorder::Recorder(const IncarnationFiles& files, ReadyQueue& worker, std::size_
       operations_(files.operations),
       samples_(files.samples),
       growth_watch_(files.growths),
+      starvation_watch_(files.starvations),
       turns_(files.turns) {}
 
 void Recorder::push(Batch batch) noexcept {

@@ -7,6 +7,7 @@
 #include "chaos/record/log.hpp"
 #include "chaos/workload/growth_watch.hpp"
 #include "chaos/workload/sleep_meter.hpp"
+#include "chaos/workload/starvation_watch.hpp"
 #include "landfall/ready_queue.hpp"
 
 namespace landfall::chaos {
@@ -55,6 +56,7 @@ class Recorder final : public ReadyQueue {
   Log<Operation> operations_;
   Log<Sample> samples_;
   GrowthWatch growth_watch_;
+  StarvationWatch starvation_watch_;
   SleepMeter sleep_meter_;
   Log<Turn> turns_;
   Turn* turn_ = nullptr;
