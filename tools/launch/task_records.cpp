@@ -21,10 +21,15 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-std::vector<Ending> recorded_failures(const fs::path& job_dir) {
+constexpr std::string_view failed_prefix = "failed-";
+
+std::vector<Ending> recorded_failures(const fs::path& job_dir, bool only_of_running_tasks = false) {
   std::vector<Ending> failures;
   for (const fs::directory_entry& entry : fs::directory_iterator(job_dir)) {
-    if (!entry.path().filename().string().starts_with("failed-")) continue;
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(failed_prefix)) continue;
+    if (only_of_running_tasks && exists(job_dir / ("over-" + name.substr(failed_prefix.size()))))
+      continue;
     std::ifstream file(entry.path());
     Ending ending{.remedy = Ending::Remedy::restarted};
     std::size_t stages = 0;
@@ -134,6 +139,18 @@ void add_lost_ranks(const Successes& successes, const membership::Log& log,
   }
 }
 
+/// Such a script may come too late for the stage, and still have its last steps to do.
+bool has_a_restarted_script(const fs::path& job_dir, const membership::Log& log) {
+  const membership::Job& stage = log.jobs().back();
+  const auto has_not_rejoined = [&](const Ending& failure) {
+    return failure.stage == log.jobs().size() - 1 && failure.rank < stage.size() &&
+           stage.roster()[failure.rank].generation == failure.generation;
+  };
+  return may_be_part_of_a_script(stage) &&
+         std::ranges::any_of(recorded_failures(job_dir, /*only_of_running_tasks=*/true),
+                             has_not_rejoined);
+}
+
 }  // namespace
 
 bool record_failure(const fs::path& job_dir, Rank task, int status, const std::string& notes) {
@@ -168,12 +185,18 @@ void await_tasks_of_ranks(const fs::path& job_dir) {
     if (log.jobs().empty()) return false;
     membership::Roster ranks = log.jobs().back().roster();
     std::erase_if(ranks, std::mem_fn(&wire::Member::is_vacancy));
-    return !ranks.empty() && std::ranges::all_of(ranks, [&](const wire::Member& member) {
+    const auto has_ended = [&](const wire::Member& member) {
       return exists(job_dir / fmt::format("ended-{:016x}", member.life));
-    });
+    };
+    return !ranks.empty() && std::ranges::all_of(ranks, has_ended);
   };
   while (!have_all_ended()) std::this_thread::sleep_for(1s);
-  std::this_thread::sleep_for(bootstrap::peer_timeout_from_environment() + 10s);
+  const auto time_to_exit = bootstrap::peer_timeout_from_environment() + 10s;
+  for (auto waited = 0s; waited < time_to_exit;) {
+    std::this_thread::sleep_for(1s);
+    log.refresh();
+    waited = has_a_restarted_script(job_dir, log) ? 0s : waited + 1s;
+  }
 }
 
 }  // namespace landfall::launch
