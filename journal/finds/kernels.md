@@ -55,3 +55,7 @@ adapters/include/landfall/adapters/detail, and StarPU-MPI's files in adapters/st
 - Cause: thread 0 awaits the overdue callback's tasks (openmp_team.hpp:329). The only worker stays in the deputy's loop (:295) until that ends,
   and never returns to OpenMP for the ready task.
 - Rule: a deputy with no job makes its successor and returns, so that ready tasks run in between.
+
+## 8. Minor: an `all_gather` of `_Float16` no longer links under GCC 12 (gather_of_half_floats.sh). New: 0.4 is right
+- Got: undefined reference to typeinfo for _Float16. The upgrade steps ask only for a rebuild.
+- Cause: the all-gather now takes `typeid(T)`, include/landfall/combiner.hpp:106. Rule: use `typeid` only for classes, unions and enums.
