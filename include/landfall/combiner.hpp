@@ -102,8 +102,9 @@ struct LANDFALL_API Combiner {
       return (std::floating_point<T> ? 3U : 1U + std::is_signed_v<T>) << 8U | operation;
     } else {
 #ifdef __cpp_rtti
-      // The mangled name is the same in every process and with every compiler for Linux.
-      return identity_named(typeid(T).name());
+      // The mangled name is the same in every process and with every compiler for Linux. GCC 12's
+      // library has none for a bare `_Float16`.
+      return identity_named(typeid(std::type_identity<T>).name());
 #else
       return identity_named(__PRETTY_FUNCTION__);  // It names `T`, as this compiler spells it.
 #endif
