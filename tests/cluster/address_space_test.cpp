@@ -23,10 +23,15 @@ class AddressSpace : public testing::Test {
     const rlimit limit{bytes, RLIM_INFINITY};
     EXPECT_EQ(setrlimit(RLIMIT_AS, &limit), 0);
   }
-  static void allow_only(std::size_t more_bytes) {
+  static std::size_t bytes_in_use() {
     std::size_t pages = 0;
     std::ifstream("/proc/self/statm") >> pages;
-    set_limit(pages * getpagesize() + more_bytes);
+    return pages * getpagesize();
+  }
+  /// A thread that is still starting maps 64 MiB, which would leave the limit far below the use.
+  static void allow_only(std::size_t more_bytes) {
+    for (std::size_t allowed = 0, used = bytes_in_use(); used > allowed; used = bytes_in_use())
+      set_limit((allowed = used) + more_bytes);
   }
 };
 
