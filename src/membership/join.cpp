@@ -20,6 +20,27 @@ namespace {
 using namespace std::chrono_literals;
 using bootstrap::Joiner;
 
+/// A launcher's keeper is never replaced, and so needs no pledges.
+bool has_a_keeper_by_itself(const Options& options) try {
+  if (!has_log(options) || options.size == 1) return false;
+  const std::string keeper =
+      uses_folder(options)
+          ? bootstrap::PrivateFolder(options.job_dir).read(keeper_file).value_or("")
+          : options.keeper;
+  return !keeper.empty() && !keeper.ends_with(or_no_keeper) &&
+         bootstrap::launchers_variable(bootstrap::called_at_variable).empty();
+} catch (const Exception&) {
+  return false;  // A quicker rank may have removed the folder already.
+}
+
+void leave_out_closed_vacancies(const Job& earlier, Joiner& joiner) {
+  for (const wire::Member& place : earlier.roster()) {
+    if (!place.is_vacancy() || earlier.is_open(place.rank)) continue;
+    if (place.rank == joiner.self.rank) report_superseded(place.rank);
+    if (place.rank < joiner.options.size) joiner.tree.leave_out(place.rank);
+  }
+}
+
 /// For a stage that has yet to start.
 void follow(const Job& earlier, Joiner& joiner) {
   if (joiner.options.restarted && earlier.size() == 1 &&
@@ -29,11 +50,7 @@ void follow(const Job& earlier, Joiner& joiner) {
         "each a LANDFALL_STAGE");
   }
   joiner.last_roster = earlier.roster();
-  for (const wire::Member& place : earlier.roster()) {
-    if (!place.is_vacancy() || earlier.is_open(place.rank)) continue;
-    if (place.rank == joiner.self.rank) report_superseded(place.rank);
-    if (place.rank < joiner.options.size) joiner.tree.leave_out(place.rank);
-  }
+  leave_out_closed_vacancies(earlier, joiner);
 }
 
 class LogRegistry final : public bootstrap::Registry {
@@ -86,6 +103,25 @@ class LogRegistry final : public bootstrap::Registry {
     if (joiner.is_founder_in(job->founders()) && !joiner.is_founder_in(job->roster()))
       report_superseded(options_.rank);
     return job->founders();
+  }
+
+  /// A launcher knows which scripts have ended, and closes their vacancies itself.
+  void leave_out_the_retired(Joiner& joiner, const std::vector<Rank>& overdue) override try {
+    if (options_.stage.value_or("").empty() && overdue.empty()) return;
+    if (!has_a_keeper_by_itself(options_)) return;
+    open_log(joiner);
+    on_present_log([this] { log().refresh(); });
+    if (log().jobs().empty() || log().job_of(stage_) != nullptr || log().abort()) return;
+    const Job& earlier = log().jobs().back();
+    leave_out_closed_vacancies(earlier, joiner);
+    const auto went_on_without = [&](Rank rank) {
+      return rank != joiner.self.rank && rank < earlier.workers().size() &&
+             earlier.workers()[rank].is_vacancy() && earlier.roster()[rank].is_vacancy();
+    };
+    if (!std::ranges::all_of(overdue, went_on_without)) return;
+    for (const Rank rank : overdue) joiner.tree.leave_out(rank);
+  } catch (const KeeperUnreachable&) {
+    return;  // The stage then waits for all.
   }
 
   Roster found(Joiner& joiner, Roster roster) override {
@@ -193,19 +229,6 @@ std::string with_first(const std::string& address, const std::string& addresses)
     if (bootstrap::trim(other) != address) (list += ',') += other;
   }
   return list;
-}
-
-/// A launcher's keeper is never replaced, and so needs no pledges.
-bool has_a_keeper_by_itself(const Options& options) try {
-  if (!has_log(options) || options.size == 1) return false;
-  const std::string keeper =
-      uses_folder(options)
-          ? bootstrap::PrivateFolder(options.job_dir).read(keeper_file).value_or("")
-          : options.keeper;
-  return !keeper.empty() && !keeper.ends_with(or_no_keeper) &&
-         bootstrap::launchers_variable(bootstrap::called_at_variable).empty();
-} catch (const Exception&) {
-  return false;  // A quicker rank may have removed the folder already.
 }
 
 bootstrap::Membership join_as_rank(const Options& options, Roster& abandoned) {

@@ -14,7 +14,7 @@ namespace landfall::bootstrap {
 class Attendance {
  public:
   /// What is known of a rank, as bits. Ranks pool these whenever they talk.
-  enum Sign : std::uint8_t { came = 1, missed_a_call = 2, took_a_call = 4 };
+  enum Sign : std::uint8_t { came = 1, missed_a_call = 2, took_a_call = 4, left_out = 8 };
 
   explicit Attendance(const Joiner& joiner) : joiner_(joiner), signs_(joiner.options.size) {}
 
@@ -26,6 +26,8 @@ class Attendance {
   void note_call_back(Rank rank, const Outcome& outcome);
 
   [[nodiscard]] bool has_come(Rank rank) const { return (signs_[rank] & came) != 0; }
+  /// By any rank. It then counts as having come.
+  [[nodiscard]] bool is_left_out(Rank rank) const { return (signs_[rank] & left_out) != 0; }
   [[nodiscard]] std::size_t count() const;
   [[nodiscard]] const std::vector<std::uint8_t>& signs() const { return signs_; }
 

@@ -60,7 +60,7 @@ class Gathering {
     while (!roster_) {
       if (is_root() && members_.is_whole()) return found();
       const auto now = Clock::now();
-      if (now >= joiner_.deadline()) attendance_.time_out();
+      if (now >= joiner_.deadline()) stop_waiting();
       if (now >= next_report()) report_to_parent();
       if (now >= wake_children_at) {
         call_missing_children();
@@ -123,7 +123,9 @@ class Gathering {
                           [](const Arrival& arrival) { return arrival.member.rank; });
     if (sender == arrivals.end()) return;
     for (const Arrival& arrival : arrivals) {
-      if (arrival.member.rank < size_) attendance_.note(arrival.member.rank, Attendance::came);
+      if (arrival.member.rank >= size_) continue;
+      attendance_.note(arrival.member.rank, Attendance::came);
+      if (arrival.member.is_vacancy()) attendance_.note(arrival.member.rank, Attendance::left_out);
     }
     const Rank rank = sender->member.rank;
     const bool is_ward = message.greeting.is_retry == pass_it_on;
@@ -246,8 +248,23 @@ class Gathering {
     subtree_ = tree_.subtree_of(rank_);
     for (const Rank rank : tree_.absent()) {
       attendance_.note(rank, Attendance::came);
+      attendance_.note(rank, Attendance::left_out);
       add({.member = {.rank = rank}});
     }
+  }
+
+  /// The script of a retired rank may have outlived its program, so it has had the whole time too.
+  void stop_waiting() {
+    std::vector<Rank> overdue;
+    for (Rank rank = 0; rank < size_; ++rank) {
+      const bool is_missing = !attendance_.has_come(rank) || attendance_.is_left_out(rank);
+      if (is_missing && !tree_.absent().contains(rank)) overdue.push_back(rank);
+    }
+    if (joiner_.registry == nullptr || overdue.empty()) attendance_.time_out();
+    joiner_.registry->leave_out_the_retired(joiner_, overdue);
+    if (!std::ranges::includes(tree_.absent(), overdue)) attendance_.time_out();
+    note_the_absent();
+    joiner_.began_at = Clock::now();
   }
 
   /// Detects a job that is running already, and ranks that have started but cannot reach this one.
@@ -259,6 +276,9 @@ class Gathering {
     } else if (joiner_.registry != nullptr && joiner_.options.recovers) {
       // Only to learn what has become of the ranks in earlier stages.
       joiner_.registry->founders(joiner_, /*must_know=*/false);
+    } else if (joiner_.registry != nullptr && rounds_ == 4) {
+      // The log may be long, so a stage that starts promptly does not read it.
+      joiner_.registry->leave_out_the_retired(joiner_, {});
     }
     if (roster_) return;
     note_the_absent();
