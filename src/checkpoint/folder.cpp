@@ -21,8 +21,6 @@ constexpr PartId seal_part = UINT32_MAX;
 constexpr std::uint64_t layout_version = 2;
 constexpr unsigned random_bits = 40;
 
-bool has_layout_1(const Entry& entry) { return entry.nonce >> random_bits != layout_version; }
-
 std::optional<Entry> entry_named(const std::string& name) {
   Entry entry;
   const int fields =
@@ -39,6 +37,8 @@ void make_folders(const fs::path& path) {
 }  // namespace
 
 std::string Entry::name() const { return fmt::format("checkpoint-{}-{:016x}", number, nonce); }
+
+bool has_layout_1(const Entry& entry) { return entry.nonce >> random_bits != layout_version; }
 
 std::uint64_t new_nonce() {
   std::random_device device;
@@ -109,7 +109,7 @@ Survey Folder::examine_all(std::vector<Entry> entries, Errand& errand) const {
   });
   const Entry newest = newest_of(entries);
   Survey survey =
-      newest.number > 0 ? examine(newest, errand) : examine_drafts(entries, bars, errand);
+      newest.number > 0 ? examine(newest, errand) : examine_drafts(entries, bars, newest, errand);
   survey.bars = std::move(bars);
   bool knows_history = survey.label.sequence > 0;
   // Layout 1 names no history, but what one job has left has an unbroken series of numbers.
@@ -141,9 +141,9 @@ Survey Folder::examine_all(std::vector<Entry> entries, Errand& errand) const {
   return survey;
 }
 
-/// For a folder with no checkpoint. A backup that was made during a save may have only its draft.
+/// A backup that was made during a save may have its draft, and not the checkpoint before it.
 Survey Folder::examine_drafts(std::span<const Entry> entries, std::span<const Entry> bars,
-                              Errand& errand) const {
+                              const Entry& newest, Errand& errand) const {
   for (const Entry& draft : entries) {
     if (draft.number > 0 || std::ranges::count(bars, draft.nonce, &Entry::nonce) > 0) continue;
     Label label;
@@ -154,13 +154,14 @@ Survey Folder::examine_drafts(std::span<const Entry> entries, std::span<const En
         error_of([&] { label = claimed_label(read_file(*file, errand, empty_image_bytes)); });
     }
     // What has been withdrawn has another nonce in its name.
-    if (label.sequence < 2 || label.nonce != draft.nonce) continue;
+    if (label.sequence <= newest.number + 1 || label.nonce != draft.nonce) continue;
     return {
         .fault = Survey::Fault::damage,
         .explanation = fmt::format(
             "{} is an unfinished save, and the checkpoint before it is missing: rename it to {} "
-            "if it has all its files, or else remove it to start from the beginning",
-            path_of(draft).string(), Entry::of(label).name())};
+            "if it has all its files, or else remove it to start from {}",
+            path_of(draft).string(), Entry::of(label).name(),
+            newest.number > 0 ? newest.name() : "the beginning")};
   }
   return {};
 }

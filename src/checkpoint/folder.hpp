@@ -23,6 +23,8 @@ struct Entry {
   auto operator<=>(const Entry&) const = default;
 };
 
+bool has_layout_1(const Entry& entry);
+
 /// Random, but for the version of the folder's layout.
 std::uint64_t new_nonce();
 
@@ -64,6 +66,9 @@ class Folder {
       : path_(std::move(path)), subject_(std::move(subject)) {}
 
   [[nodiscard]] Survey survey(Errand& errand) const;
+  /// Its fault is damage if one of those entries shows that a checkpoint after `newest` is missing.
+  [[nodiscard]] Survey examine_drafts(std::span<const Entry> entries, std::span<const Entry> bars,
+                                      const Entry& newest, Errand& errand) const;
   [[nodiscard]] bool has(const Entry& entry) const;
   [[nodiscard]] bool has_blocks(const Label& label, PartId part) const;
   [[nodiscard]] std::vector<RestoredBlock> read(const Label& label, PartId part,
@@ -93,8 +98,6 @@ class Folder {
  private:
   [[nodiscard]] std::vector<Entry> list() const;
   [[nodiscard]] Survey examine(const Entry& entry, Errand& errand) const;
-  [[nodiscard]] Survey examine_drafts(std::span<const Entry> entries, std::span<const Entry> bars,
-                                      Errand& errand) const;
   [[nodiscard]] Survey examine_all(std::vector<Entry> entries, Errand& errand) const;
   [[nodiscard]] Entry newest_of(std::span<const Entry> entries) const;
   [[nodiscard]] std::filesystem::path path_of(const Entry& entry) const;

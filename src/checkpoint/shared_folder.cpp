@@ -133,11 +133,20 @@ Survey SharedFolder::locate(Group& group) {
     // Numbers begin again after `finish`, so they cannot say which of the two is the later.
     if (found.rival.number > 0 && !is_own(found, group)) {
       fail(ErrorCode::bad_checkpoint,
-           "{} holds the checkpoints of two jobs that began apart, {} and {}: remove one of them",
-           path_.string(), found.newest.name(), found.rival.name());
+           "{} holds the checkpoints of two jobs that began apart{}, {} and {}: remove one of them",
+           path_.string(),
+           has_layout_1(found.rival) ? ", or two backups of one job of release 0.4" : "",
+           found.newest.name(), found.rival.name());
     }
     if (!found.unreadable.empty() && !is_own(found, group))
       throw Exception(ErrorCode::bad_checkpoint, found.unreadable);
+    if (found.label.sequence > 0 && !found.drafts.empty() && !is_own(found, group)) {
+      on_disk([found](const Folder& folder, Errand& errand) {
+        const Survey later = folder.examine_drafts(found.drafts, found.bars, found.newest, errand);
+        if (later.fault != Survey::Fault::none)
+          throw Exception(ErrorCode::bad_checkpoint, later.explanation);
+      });
+    }
     // Its writer may have died before it flushed the name. A backup may refuse a flush.
     if (found.newest.number > 0 && group.leads())
       on_disk([](const Folder& folder, Errand&) { error_of([&] { folder.flush(); }); });

@@ -229,6 +229,25 @@ TEST_F(InAFolder, ABackupThatHasOnlyTheDraftOfALaterSaveIsNotFresh) {
   Job(2, options_).expect_to_resume_from(1);
 }
 
+TEST_F(InAFolder, ADraftBeyondTheNextCheckpointIsNamedAndKept) {
+  const fs::path backup = folder_.path() / "backup";
+  {
+    Job job(2, options_);
+    job.start_and_save(10);
+    fs::copy(options_.folder, backup, fs::copy_options::recursive);
+    EXPECT_THAT(job.save(20), all_succeed());
+    EXPECT_THAT(job.save(30), all_succeed());
+  }
+  const fs::path published = file("sealed").parent_path();
+  const std::string name = published.filename();
+  const fs::path draft = published.parent_path() / ("checkpoint-0" + name.substr(name.rfind('-')));
+  fs::rename(published, draft);
+  fs::copy(backup, options_.folder, fs::copy_options::recursive);
+  EXPECT_THAT(Job(2, options_).restore(), all_refuse("rename it to " + name));
+  fs::rename(draft, published);
+  Job(2, options_).expect_to_resume_from(30);
+}
+
 TEST_F(InAFolder, ARelativePathStaysWhereItWas) {
   const fs::path before = fs::current_path();
   fs::current_path(folder_.path());
