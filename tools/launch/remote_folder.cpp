@@ -3,8 +3,11 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <filesystem>
+#include <map>
+#include <mutex>
 
 #include "bootstrap/background.hpp"
 #include "launch/job_id.hpp"
@@ -18,21 +21,81 @@ constexpr const char* ports_name = "ports";
 constexpr const char* secret_name = "secret";
 constexpr const char* launch_name = "remote-launch";
 
+constexpr std::chrono::milliseconds mending_period{500};
+
+ino_t inode_of(const std::string& path) {
+  struct stat status {};
+  ::stat(path.c_str(), &status);
+  return status.st_ino;
+}
+
 }  // namespace
+
+class RemoteFolder::Mender {
+ public:
+  explicit Mender(bootstrap::PrivateFolder folder)
+      : folder_(std::move(folder)), inode_(inode_of(folder_.path())) {}
+
+  void keep(const char* name, const std::string& text) {
+    const std::scoped_lock lock(mutex_);
+    files_[name] = text;
+  }
+
+  /// It takes two looks, so that nothing is written to a folder in the middle of its removal.
+  void look() try {
+    const bool is_due = std::exchange(was_damaged_, false);
+    std::unique_lock lock(mutex_);
+    const auto files = files_;
+    lock.unlock();
+    // The user may have removed the folder, and started another job there.
+    const bool is_ours =
+        inode_of(folder_.path()) == inode_ || folder_.read(launch_name) == files.at(launch_name);
+    if (!is_ours || folder_.has("token")) return;
+    for (const auto& [name, text] : files) {
+      if (folder_.read(name) == text) continue;
+      if (is_due) folder_.write(name, text);
+      was_damaged_ = !is_due;
+    }
+  } catch (const Exception&) {  // NOLINT(bugprone-empty-catch): the next look tries again.
+  }
+
+ private:
+  bootstrap::PrivateFolder folder_;
+  ino_t inode_;
+  bool was_damaged_ = false;
+  std::mutex mutex_;
+  std::map<std::string, std::string> files_;
+};
 
 RemoteFolder::RemoteFolder(const std::string& path, std::vector<HostSlot> slots,
                            const std::string& secret)
     : folder_(path), listed_(std::move(slots)) {
   folder_.claim();
-  folder_.write(hosts_name, as_hosts_file(listed_));
-  folder_.write(ports_name, variable("LANDFALL_PORTS"));
-  folder_.write(secret_name, secret);
+  mender_ = std::make_shared<Mender>(folder_);
+  for (const auto& [name, text] :
+       {std::pair(hosts_name, as_hosts_file(listed_)),
+        std::pair(ports_name, variable("LANDFALL_PORTS")), std::pair(secret_name, secret)}) {
+    folder_.write(name, text);
+    mender_->keep(name, text);
+  }
+}
+
+RemoteFolder::~RemoteFolder() {
+  end_.set_value();
+  // The folder's server may hang.
+  if (mending_.valid()) mending_.wait_for(mending_period);
 }
 
 std::string RemoteFolder::secret_file() const { return folder_.path() + '/' + secret_name; }
 
-void RemoteFolder::name_job(const std::string& keeper, const std::string& id) const {
-  folder_.write(launch_name, fmt::format("{}\n{}\n{}", listed_.size(), keeper, id));
+void RemoteFolder::name_job(const std::string& keeper, const std::string& id) {
+  const std::string text = fmt::format("{}\n{}\n{}", listed_.size(), keeper, id);
+  folder_.write(launch_name, text);
+  mender_->keep(launch_name, text);
+  mending_ = bootstrap::in_background(
+      "mend the job folder", {}, [mender = mender_, end = end_.get_future()] {
+        while (end.wait_for(mending_period) != std::future_status::ready) mender->look();
+      });
 }
 
 void RemoteFolder::follow(const membership::Roster& roster, std::span<const HostSlot> slots) try {
@@ -44,6 +107,7 @@ void RemoteFolder::follow(const membership::Roster& roster, std::span<const Host
     if (member.generation > 0) std::ranges::replace(listed_, place, HostSlot{place.host});
     listed_[member.rank] = place;
   }
+  mender_->keep(hosts_name, as_hosts_file(listed_));
   // The folder's server may hang.
   last_write_ = bootstrap::in_background("list the ranks", {},
                                          [folder = folder_, text = as_hosts_file(listed_),

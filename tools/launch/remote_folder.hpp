@@ -1,6 +1,7 @@
 #pragma once
 
 #include <future>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -17,16 +18,25 @@ class RemoteFolder {
  public:
   /// `slots` has one for each rank.
   RemoteFolder(const std::string& path, std::vector<HostSlot> slots, const std::string& secret);
+  RemoteFolder(const RemoteFolder&) = delete;
+  RemoteFolder& operator=(const RemoteFolder&) = delete;
+  ~RemoteFolder();
 
   [[nodiscard]] std::string secret_file() const;
-  void name_job(const std::string& keeper, const std::string& id) const;
+  /// From then on, the files are put back if a cleaner takes them, or a backup replaces them.
+  void name_job(const std::string& keeper, const std::string& id);
   /// Lists each rank with the host that `slots` now gives it, and the port that it has taken.
   void follow(const membership::Roster& roster, std::span<const HostSlot> slots);
 
  private:
+  class Mender;
+
   bootstrap::PrivateFolder folder_;
   std::vector<HostSlot> listed_;
   std::future<void> last_write_;
+  std::shared_ptr<Mender> mender_;
+  std::promise<void> end_;
+  std::future<void> mending_;
 };
 
 /// If `job.job_dir` is such a folder, sets the options that lead to the job.
