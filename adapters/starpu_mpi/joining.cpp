@@ -73,7 +73,8 @@ Options options_for(Rank rank, Rank size) {
   return options;
 }
 
-Options options_for(MPI_Comm job, const std::function<void(bool uses_mpi)>& on_started) {
+Options options_for(MPI_Comm job, const std::function<void(bool uses_mpi)>& on_started,
+                    const Pause& pause) {
   int rank = 0;
   int size = 0;
   MPI_Comm_rank(job, &rank);
@@ -83,7 +84,8 @@ Options options_for(MPI_Comm job, const std::function<void(bool uses_mpi)>& on_s
                       host = line_with_this_host()](const std::string& mine) {
     std::optional<std::vector<std::string>> all;
     if (name)
-      all = gather_at_the_launcher(*name, host + mine, rank, size, [&] { on_started(false); });
+      all = gather_at_the_launcher(
+          *name, host + mine, rank, size, [&] { on_started(false); }, pause);
     const auto check_the_next_rank = [&] {
       if (name) fail_if_it_gathers_at_the_launcher(*name, (rank + 1) % size);
     };

@@ -7,7 +7,6 @@
 #include <array>
 #include <chrono>
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "fail.hpp"
 
@@ -55,13 +54,13 @@ pmix_status_t look_up(const std::string& key, std::string& text) {
   fail("the ranks could not exchange addresses: PMIx error {}", status);
 }
 
-std::string wait_for(const std::string& key) {
-  for (auto pause = 1ms;; pause = std::min(2 * pause, 250ms)) {
+std::string wait_for(const std::string& key, const Pause& pause) {
+  for (auto time = 1ms;; time = std::min(2 * time, 250ms)) {
     std::string text;
     const pmix_status_t status = look_up(key, text);
     if (status == PMIX_SUCCESS) return text;
     if (status != PMIX_ERR_NOT_FOUND && status != PMIX_ERR_TIMEOUT) fail_with(status);
-    std::this_thread::sleep_for(pause);
+    pause(time);
   }
 }
 
@@ -77,15 +76,16 @@ pmix_status_t publishing_status = PMIX_ERR_NOT_SUPPORTED;
 // Rank 0 collects the texts, so that each other rank has only one to look up.
 std::optional<std::vector<std::string>> gather_at_the_launcher(
     const std::string& name, const std::string& mine, Rank rank, Rank size,
-    const std::function<void()>& on_started) {
+    const std::function<void()>& on_started, const Pause& pause) {
   if (library() == nullptr || LOADED(PMIx_Initialized)() == 0) return std::nullopt;
   publishing_status = publish(key_of(name, rank), mine);
   if (publishing_status != PMIX_SUCCESS) return std::nullopt;
   on_started();
   if (rank != 0)
-    return nlohmann::json::parse(wait_for(key_of(name, "all"))).get<std::vector<std::string>>();
+    return nlohmann::json::parse(wait_for(key_of(name, "all"), pause))
+        .get<std::vector<std::string>>();
   std::vector<std::string> all{mine};
-  while (all.size() < size) all.push_back(wait_for(key_of(name, all.size())));
+  while (all.size() < size) all.push_back(wait_for(key_of(name, all.size()), pause));
   if (const pmix_status_t status = publish(key_of(name, "all"), nlohmann::json(all).dump()))
     fail_with(status);
   return all;

@@ -31,11 +31,12 @@ bool is_asleep(pid_t thread) {
 }
 
 /// Call it under `inside_mpi`. A task or another thread may call MPI while one thread waits.
-bool is_mpi_free(const Transfers::Counts& counts, bool is_in_a_barrier, pid_t starter) {
+bool is_mpi_free(const Transfers::Counts& counts, bool is_in_a_barrier, bool holds_a_send,
+                 pid_t starter) {
   const bool starpu_would_poll = counts.resting > counts.over_budget;
   if (starpu_would_poll) return waits > 0 || is_asleep(starter);
   if (waits == 0 || has_tasks()) return false;
-  return is_in_a_barrier || (counts.over_budget > 0 && is_asleep(starter));
+  return is_in_a_barrier || (holds_a_send && is_asleep(starter));
 }
 
 }  // namespace
@@ -76,9 +77,20 @@ void MpiProgress::lend_a_moment() {
   enter().wait_for(10ms);  // The caller may be a callback, which the entry has to wait for.
 }
 
+void MpiProgress::pause_the_join(std::chrono::milliseconds time) {
+  for (; time > 0ms; time -= 10ms) {
+    std::this_thread::sleep_for(std::min(time, 10ms));
+    if (!was_needed_) continue;
+    const Transfers::Counts counts = transfers_.counts();
+    const bool holds_a_send = counts.pending > counts.unready + counts.resting;
+    const std::lock_guard lock(inside_mpi);
+    if (may_share_ || is_mpi_free(counts, is_in_a_barrier_(), holds_a_send, starter_)) probe();
+  }
+}
+
 std::chrono::milliseconds MpiProgress::look() {
   const bool is_needed = transfers_.counts().pending > 0 || is_in_a_barrier_();
-  if (!std::exchange(was_needed_, is_needed) || !is_needed) return 100ms;
+  if (!was_needed_.exchange(is_needed) || !is_needed) return 100ms;
   wants_a_moment_ = !may_share_;
   if (!entry_.valid() || entry_.wait_for(0s) == std::future_status::ready) entry_ = enter();
   return 10ms;
@@ -92,7 +104,8 @@ std::future<void> MpiProgress::enter() {
     // None of these can end meanwhile, since this thread ends them.
     const Transfers::Counts counts = transfers.counts();
     const std::lock_guard lock(inside_mpi);
-    if (may_share || is_mpi_free(counts, is_in_a_barrier(), starter)) probe();
+    if (may_share || is_mpi_free(counts, is_in_a_barrier(), counts.over_budget > 0, starter))
+      probe();
     done.set_value();
   });
   return future;

@@ -43,6 +43,8 @@ class MpiProgress {
 
   /// For a program that waits by testing, and so is seldom found inside a call.
   void lend_a_moment();
+  /// For the join, which holds the thread that would enter MPI.
+  void pause_the_join(std::chrono::milliseconds time);
 
  private:
   std::chrono::milliseconds look();
@@ -53,7 +55,7 @@ class MpiProgress {
   const bool may_share_ = threads_may_share_mpi();
   const pid_t starter_ = gettid();
   std::atomic<bool> wants_a_moment_{false};
-  bool was_needed_ = false;
+  std::atomic<bool> was_needed_{false};
   std::future<void> entry_;
   Ticker ticker_{[this] { return look(); }};
 };

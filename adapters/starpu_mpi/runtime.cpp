@@ -8,7 +8,9 @@
 namespace landfall::starpu_mpi {
 
 Runtime::Runtime(MPI_Comm job)
-    : options_(options_for(job, [this](bool uses_mpi) { exchange_uses_mpi_.set_value(uses_mpi); })),
+    : options_(options_for(
+          job, [this](bool uses_mpi) { exchange_uses_mpi_.set_value(uses_mpi); },
+          [this](auto time) { mpi_progress_->pause_the_join(time); })),
       communicators_(job) {
   MpiWait::watch_this_thread();
   mpi_progress_.emplace(*transfers_, [this] { return barriers_.hold_the_program(); });
@@ -68,6 +70,7 @@ void Runtime::settle_with_all(bool is_shutdown) {
 Runtime::~Runtime() {
   is_ending_ = true;
   // Jobs that are still queued or running use the other members, so their threads end first.
+  node_.wait();
   mpi_progress_.reset();
   node_.get().close();
   deadlock_watch_.reset();
