@@ -1,6 +1,6 @@
 # The OpenMP tests run on each runtime that is installed, linked in each way that programs use.
 
-# Runs openmp_test.cpp, as the program ${name}_tests.
+# Runs the tests in openmp/, as the program ${name}_tests.
 function(landfall_openmp_test name source)
   set(${name}_environment OMP_CANCELLATION=true)
   landfall_adapter_test(${name} "${source}" ${ARGN})
@@ -27,8 +27,11 @@ function(landfall_openmp_plugin loader objects)
   add_dependencies(${loader} ${loader}_module)
 endfunction()
 
+set(openmp_test_sources openmp/main.cpp openmp/cancel_test.cpp openmp/closures_test.cpp
+                        openmp/queue_test.cpp openmp/tasks_test.cpp openmp/waits_test.cpp)
+add_library(openmp_test OBJECT ${openmp_test_sources})
+add_library(openmp_cores OBJECT openmp_cores.cpp)
 foreach(name openmp_test openmp_cores)
-  add_library(${name} OBJECT ${name}.cpp)
   set_target_properties(${name} PROPERTIES POSITION_INDEPENDENT_CODE ON)
   target_link_libraries(${name} PRIVATE landfall::openmp)
 endforeach()
@@ -80,9 +83,12 @@ if(NOT LANDFALL_LIBOMP)
   return()
 endif()
 
-foreach(name test cores)
-  set(source ${CMAKE_CURRENT_SOURCE_DIR}/openmp_${name}.cpp)
+# Compiles `file` with Clang, and appends the object to the list that `objects` names.
+function(landfall_libomp_object objects file)
+  get_filename_component(name ${file} NAME_WE)
+  set(source ${CMAKE_CURRENT_SOURCE_DIR}/${file})
   set(object ${CMAKE_CURRENT_BINARY_DIR}/libomp_${name}.o)
+  set(${objects} ${${objects}} ${object} PARENT_SCOPE)
   add_custom_command(OUTPUT ${object}
     COMMAND ${LANDFALL_CLANG} -std=c++20 -O1 -fPIE -fopenmp=libomp -Wall -Wextra -MD
             -MF ${object}.d -I${PROJECT_SOURCE_DIR}/include
@@ -90,12 +96,17 @@ foreach(name test cores)
     DEPENDS ${source}
     DEPFILE ${object}.d
     VERBATIM)
+endfunction()
+
+foreach(file ${openmp_test_sources})
+  landfall_libomp_object(libomp_test_objects ${file})
 endforeach()
-landfall_openmp_test(libomp ${CMAKE_CURRENT_BINARY_DIR}/libomp_test.o landfall ${LANDFALL_LIBOMP})
+landfall_openmp_test(libomp "${libomp_test_objects}" landfall ${LANDFALL_LIBOMP})
 # libomp 14 polls with sched_yield in a region that has had tasks, so any busy neighbour starves it.
 set_tests_properties(adapter.libomp PROPERTIES RUN_SERIAL ON)
 
-add_executable(libomp_cores ${CMAKE_CURRENT_BINARY_DIR}/libomp_cores.o)
+landfall_libomp_object(libomp_cores_objects openmp_cores.cpp)
+add_executable(libomp_cores ${libomp_cores_objects})
 target_link_libraries(libomp_cores PRIVATE landfall ${LANDFALL_LIBOMP})
 set_target_properties(libomp_cores PROPERTIES LINKER_LANGUAGE CXX)
 landfall_openmp_check(libomp lowered 3)
