@@ -7,6 +7,7 @@
 
 #include <omp.h>
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <cstdlib>
@@ -40,7 +41,9 @@ class LibgompGroup {
       bool is_right = false;
       // A team of one runs no task until its thread waits.
 #pragma omp parallel num_threads(1) shared(is_right)
-      as_a_task([&is_right](std::uintptr_t task) { is_right = task != 0 && counts_rightly(task); });
+      as_a_task([&is_right, outer = __builtin_frame_address(0)](std::uintptr_t task) {
+        is_right = is_on_the_stack(task, outer) && counts_rightly(task) && marks_reductions(task);
+      });
       return is_right;
     }();
     return has_passed;
@@ -122,6 +125,12 @@ class LibgompGroup {
     return __atomic_load_n(reinterpret_cast<const int*>(link) + place, __ATOMIC_ACQUIRE);
   }
 
+  /// libgomp keeps an undeferred task in its own frame, which lies between `outer` and this one.
+  [[gnu::noinline]] static bool is_on_the_stack(std::uintptr_t task, const void* outer) {
+    return reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0)) < task &&
+           task < reinterpret_cast<std::uintptr_t>(outer);
+  }
+
   /// How many ints after its link a task has its state, or 0. One of two tasks compares them.
   static std::size_t find_the_state() {
     std::size_t found = 0;
@@ -129,22 +138,48 @@ class LibgompGroup {
     as_a_task([&found](std::uintptr_t task) {
       LibgompGroup pair(task);
       const std::uintptr_t* const group = pair.group_.get();
-      for (int made = 0; made < 2; ++made) {
-#pragma omp task default(shared)
-        if (count_at(group) == 2) found = place_of_states(ring_of(group));
+      std::array<omp_event_handle_t, 2> events{};
+      for (omp_event_handle_t& made : events) {
+        omp_event_handle_t event{};
+#pragma omp task default(shared) detach(event)
+        {
+          if (count_at(group) == 2) found = place_of_states(ring_of(group), events[0], events[1]);
+          omp_fulfill_event(event);
+        }
+        made = event;
       }
       pair.wait();
     });
     return found;
   }
-  static std::size_t place_of_states(const Link* first) {
+  static std::size_t place_of_states(const Link* first, omp_event_handle_t waiting,
+                                     omp_event_handle_t begun) {
+    if (!is_inside(first, waiting) || !is_inside(first->previous, begun)) return 0;
     constexpr std::size_t farthest = 32;
-    for (std::size_t place = sizeof(Link) / sizeof(int); first != nullptr && place < farthest;
-         ++place) {
+    for (std::size_t place = sizeof(Link) / sizeof(int); place < farthest; ++place) {
       if (state_at(first, place) == unstarted && state_at(first->previous, place) == running)
         return place;
     }
     return 0;
+  }
+
+  static bool is_inside(const Link* link, omp_event_handle_t task) {
+    constexpr std::uintptr_t task_bytes = 192;
+    return reinterpret_cast<std::uintptr_t>(link) - static_cast<std::uintptr_t>(task) < task_bytes;
+  }
+
+  static bool marks_reductions(std::uintptr_t task) {
+    const auto is_marked = [task] {
+      LibgompGroup inner(task);
+      const bool is_inside = inner.is_inside_a_reduction();
+      inner.wait();
+      return is_inside;
+    };
+    bool is_right = !is_marked();
+    [[maybe_unused]] int sum = 0;
+#pragma omp taskgroup task_reduction(+ : sum)
+    is_right = is_right && is_marked();
+    return is_right;
   }
 
   static bool counts_rightly(std::uintptr_t task) {
