@@ -1,6 +1,7 @@
-// GCC's OpenMP tasks reach a lambda's captures through the lambda, and Clang's copy them. So under
-// GCC each job has a task group, and the closures that it has called are kept until that is empty.
-// No thread waits for that, since the tasks may need later callbacks, and those need threads.
+// GCC's OpenMP tasks reach a lambda's captures through the lambda, and Clang's copy them unless
+// they are shared. So under GCC each job has a task group, and the closures that it has called are
+// kept until that is empty. No thread waits for that, since the tasks may need later callbacks, and
+// those need threads.
 #pragma once
 
 #include <algorithm>
@@ -50,16 +51,22 @@ class Closures {
       return as_a_task([&](std::uintptr_t task) { run_in(LibgompGroup(task), job, tasks, home); });
     if (!tasks_use_closures && !are_awaited(tasks)) return run_as_a_task(job);
     Kept kept;
+    Home parts_home;
 #pragma omp taskgroup
     {
-      const Scope scope(*this, job, are_awaited(tasks) ? tasks : Tasks::awaited, nullptr, kept);
+      Scope scope(*this, job, are_awaited(tasks) ? tasks : Tasks::awaited, nullptr, kept);
       run_as_a_task(job);
+      parts_home = scope.parts_home();
     }
+    send_home(kept, parts_home);
   }
 
   /// Whether tasks have outlived their jobs, as far as `collect` has seen.
   [[nodiscard]] bool has_tasks() const { return unfinished_count_ > 0; }
   [[nodiscard]] bool has_owed_tasks() const { return owed_count_ > 0; }
+
+  /// Whether a job has returned, and its thread awaits its tasks.
+  [[nodiscard]] bool holds_a_thread() const { return held_threads_ > 0; }
 
   /// Looks for jobs whose tasks have ended. Returns the homes that now need a `destroy_unused`.
   std::vector<Home> collect() {
@@ -123,15 +130,21 @@ class Closures {
     Scope(Closures& closures, const Job* job, Tasks tasks, const LibgompGroup* group, Kept& kept)
         : closures_(closures), job_(job), tasks_(tasks), group_(group), kept_(kept) {}
 
+    /// The home of the parts whose closures it has kept with the whole job's.
+    [[nodiscard]] const Home& parts_home() const { return parts_home_; }
+
    private:
     void handle_return(std::shared_ptr<const void> closure) override {
       if (group_ != nullptr && !group_->has_tasks()) return;
       if (kept_.empty() || kept_.back() != closure) kept_.push_back(std::move(closure));
     }
     void handle_part(const Job* whole, Job* part) override {
+      if (whole != job_) return part->run();
+      const Home home = OrderedQueue::state_behind(whole);
+      if (tasks_ != Tasks::awaited) return closures_.run(part, tasks_, home);
       // A part that awaited its tasks would hold up the later parts, which those tasks may need.
-      if (whole != job_ || tasks_ == Tasks::awaited) return part->run();
-      closures_.run(part, tasks_, OrderedQueue::state_behind(whole));
+      parts_home_ = home;
+      part->run();
     }
 
     Closures& closures_;
@@ -139,6 +152,7 @@ class Closures {
     Tasks tasks_;
     const LibgompGroup* group_;
     Kept& kept_;
+    Home parts_home_;
   };
 
   static bool are_awaited(Tasks tasks) {
@@ -153,15 +167,32 @@ class Closures {
   void run_in(LibgompGroup group, Job* job, Tasks tasks, const Home& home) {
     if (group.is_inside_a_reduction() && !are_awaited(tasks)) tasks = Tasks::awaited;
     Kept kept;
+    Home parts_home;
     {
-      const Scope scope(*this, job, tasks, &group, kept);
+      Scope scope(*this, job, tasks, &group, kept);
       job->run();
+      parts_home = scope.parts_home();
     }
-    if (are_awaited(tasks) || !group.has_tasks()) return group.wait();
+    if (are_awaited(tasks)) {
+      ++held_threads_;
+      group.wait();
+      --held_threads_;
+      return send_home(kept, parts_home);
+    }
+    if (!group.has_tasks()) return group.wait();
     const std::lock_guard lock(mutex_);
     unfinished_.push_back({std::move(group), std::move(kept), tasks, home});
     if (tasks == Tasks::owed) ++owed_count_;
     if (unfinished_count_++ == 0) collector_.wake();
+  }
+
+  /// The ordered queue has gone on to its next callbacks, so it must destroy these between two.
+  void send_home(Kept& kept, const Home& home) {
+    if (!home || kept.empty()) return;
+    std::unique_lock lock(mutex_);
+    std::ranges::move(kept, std::back_inserter(unused_[home]));
+    lock.unlock();
+    home->push(Batch(Job::from([this, home] { destroy_unused(home); })));
   }
 
   landfall::detail::WakeUp& collector_;
@@ -170,6 +201,7 @@ class Closures {
   std::map<Home, Kept> unused_;
   std::atomic<std::size_t> unfinished_count_{0};
   std::atomic<std::size_t> owed_count_{0};
+  std::atomic<unsigned> held_threads_{0};
 };
 
 }  // namespace landfall::openmp::detail

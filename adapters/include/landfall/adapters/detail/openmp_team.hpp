@@ -13,6 +13,7 @@
 #pragma once
 
 #include <omp.h>
+#include <pthread.h>
 
 #include <algorithm>
 #include <array>
@@ -91,6 +92,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     {
       const OnCores confined(cores);
       const bool is_first = omp_get_thread_num() == 0;
+      (is_first ? first_stack_ : workers_stack_) = this_threads_stack();
       if (is_first) {
         members_ = omp_get_num_threads();
         workers_ = std::max(members_ - 1, 1U);
@@ -271,18 +273,33 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     }
   }
 
+  /// Queues a runner behind the tasks that are ready. False if the runtime's queues are full.
+  bool make_a_successor() {
+    static thread_local bool is_making = false;
+    ++unstarted_;
+    is_making = true;
+#pragma omp task
+    if (std::exchange(is_making, false)) {
+      --unstarted_;
+    } else {
+      run_as_a_runner();
+    }
+    return std::exchange(is_making, false);
+  }
+
   void run_as_a_runner() {
     ++runners_;
     --unstarted_;
     is_overdue_ = false;
     const bool is_owed = begin_to_owe();
-    for (;; ++runners_) {
-      while (Job* const job = next_job()) {
+    for (bool has_a_successor = false;; ++runners_) {
+      while (Job* const job = next_job(has_a_successor)) {
         closures_.run(job, is_owed ? Tasks::owed : Tasks::left);
         // Otherwise a steady stream would keep the region open.
         if (must_close_ && waiting_members_ == 0) break;
       }
       --runners_;
+      if (has_a_successor) break;
       if (!needs_a_deputy_ || has_a_deputy_) break;  // Else the dispatcher may count on this one.
     }
     if (is_owed) end_owing();
@@ -290,13 +307,16 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   }
 
   /// While the dispatcher is in a job, one runner waits for the next as its deputy.
-  Job* next_job() {
+  Job* next_job(bool& has_a_successor) {
     Job* job = jobs_.pop();
     while (job == nullptr && needs_a_deputy_ && !has_a_deputy_.exchange(true)) {
       if (jobs_.size() == 0) deputy_.sleep_for(first_retry);
       collect_closures();
       has_a_deputy_ = false;
       job = jobs_.pop();
+      // The tasks that thread 0 awaits may need others, which only this thread is free to run.
+      has_a_successor = job == nullptr && closures_.holds_a_thread() && make_a_successor();
+      if (has_a_successor) break;
     }
     if (job != nullptr && needs_a_deputy_ && unstarted_ < workers_) make_a_runner();
     return job;
@@ -339,6 +359,24 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   [[nodiscard]] bool is_stuck() const {
     return !is_dispatching_ && !has_closed_ && waiting_members_ >= workers_ &&
            watchdog_.waited() >= Watchdog::patience;
+  }
+
+  /// In bytes, or 0 if that cannot be told.
+  static std::size_t this_threads_stack() {
+    static thread_local const std::size_t bytes = [] {
+      std::size_t size = 0;
+      pthread_attr_t attributes;
+      if (pthread_getattr_np(pthread_self(), &attributes) != 0) return size;
+      pthread_attr_getstacksize(&attributes, &size);
+      pthread_attr_destroy(&attributes);
+      return size;
+    }();
+    return bytes;
+  }
+  /// `OMP_STACKSIZE` does not reach thread 0, and a late callback is better than an overflow. The
+  /// margin is for the environment, which lies on the main thread's stack.
+  [[nodiscard]] bool has_a_workers_stack() const {
+    return first_stack_ == 0 || first_stack_ + first_stack_ / 8 >= workers_stack_;
   }
 
   void take_the_turn() {
@@ -391,7 +429,8 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   /// On the watchdog.
   void look() {
     const auto waited = watchdog_.waited();
-    if (is_dispatching_ && waited >= Watchdog::patience && !is_overdue_.exchange(true))
+    if (is_dispatching_ && waited >= Watchdog::patience && has_a_workers_stack() &&
+        !is_overdue_.exchange(true))
       dispatcher_.wake();
     if (!needs_own_threads()) return;
     const std::lock_guard lock(looking_);
@@ -439,6 +478,8 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   std::atomic<unsigned> members_{1};
   std::atomic<unsigned> workers_{1};
   std::atomic<unsigned> unstarted_{0};  ///< Runners.
+  std::atomic<std::size_t> first_stack_{0};
+  std::atomic<std::size_t> workers_stack_{0};
   std::mutex cores_mutex_;
   std::vector<unsigned> cores_;
 
