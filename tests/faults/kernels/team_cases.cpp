@@ -31,14 +31,15 @@ void shared_captures(TeamQueue& team, Node& node) {
   const Completion outcome = team.run(
       [&](const Finish& finish) {
         for (long tag = 1; tag <= 100; ++tag) {
-          when_received(node, tag, [&sum, weights = std::array{tag, tag, tag, tag, tag, tag}](Completion) {
-            std::atomic<long>* const total = &sum;
+          when_received(node, tag,
+                        [&sum, weights = std::array{tag, tag, tag, tag, tag, tag}](Completion) {
+                          std::atomic<long>* const total = &sum;
 #pragma omp taskloop nogroup default(shared) firstprivate(total)
-            for (int row = 0; row < 6; ++row) *total += weights[row];
-            if (is_control) {
+                          for (int row = 0; row < 6; ++row) *total += weights[row];
+                          if (is_control) {
 #pragma omp taskwait
-            }
-          });
+                          }
+                        });
         }
         node.drain(finish);
       },
@@ -54,7 +55,7 @@ void add_leases(int number, int milliseconds) {
   leases = before + number;
 }
 
-void leave_a_task(Node* node, Finish finish) {
+void leave_a_task(Node* node, const Finish& finish) {
 #pragma omp task firstprivate(node, finish)
   {
     usleep(1500'000);
@@ -88,7 +89,8 @@ void workers_subtotals(TeamQueue& team, Node& node) {
       [&](const Finish& finish) {
         for (int tag = 0; tag < 20; ++tag) {
           when_received(node, tag, [&, finish, tag](Completion done) {
-            if (tag < 2) usleep(is_control ? 200'000 : 2000'000);
+            for (int step = is_control ? 20 : 1000; tag < 2 && step > 0 && left > 2; --step)
+              usleep(10'000);
             ++subtotals[omp_get_thread_num()];
             if (--left == 0) finish(done);
           });
@@ -119,15 +121,40 @@ void large_stack(TeamQueue& team, Node& node) {
   std::puts("done");
 }
 
+void fulfil_in_a_task(omp_event_handle_t event) {
+#pragma omp task firstprivate(event)
+  omp_fulfill_event(event);
+}
+
+void detached_task(TeamQueue& team, Node& node) {
+  team.run(
+      [&](const Finish& finish) {
+        when_received(node, 1, [&node, finish](const Completion&) {
+          omp_event_handle_t event{};
+#pragma omp task detach(event)
+          usleep(1);
+          when_received(node, 2, [event, finish](const Completion& done) {
+            fulfil_in_a_task(event);
+            finish(done);
+          });
+        });
+        usleep(is_control ? 200'000 : 2000'000);  // The worker computes.
+      },
+      2);
+  std::puts("done");
+}
+
 }  // namespace
 
 int main(int, char** argv) {
   const std::string name = argv[1];
   TeamQueue team;
   landfall::OrderedQueue ordered(team);
-  landfall::ReadyQueue& queue = name == "lease" ? static_cast<landfall::ReadyQueue&>(ordered) : team;
+  landfall::ReadyQueue& queue =
+      name == "lease" ? static_cast<landfall::ReadyQueue&>(ordered) : team;
   Node node = Node::join(landfall::Options::from_environment(), queue);
   if (name == "captures") shared_captures(team, node);
+  if (name == "detached") detached_task(team, node);
   if (name == "lease") busy_lease(team, node);
   if (name == "subtotals") workers_subtotals(team, node);
   if (name == "stack") large_stack(team, node);
