@@ -167,12 +167,17 @@ std::vector<Arbiter::Gap> Arbiter::gaps(Clock::time_point now) const {
     if (!is_heard(from, now)) continue;
     const Reporter& reporter = reporters_[from];
     const Clock::duration head_start = longest_timeout - reporter.report.peer_timeout_ms * 1ms;
+    const Clock::duration hiccup = reporter.report.peer_timeout_ms * 1200us + patience();
     for (auto [to, since] : reporter.lost_since) {
       if (!still_means(reporter.report, to)) continue;
       // Of two that run, either may have to go. So ranks with a longer timeout get time to notice,
       // and one that has only just come back gets time to be found.
       if (is_heard(to, now)) since = std::max(since + head_start, reporters_[to].heard_since);
-      gaps.push_back({from, to, reporter.heard_at - since >= wait});
+      // The loss may be older than this silence, or be the reporter's fault. So the silence gets
+      // the time of any hiccup, but only once for a report.
+      const bool may_be_a_hiccup = !is_heard(to, now) && reporter_of(to) != nullptr &&
+                                   now - std::min(since, reporters_[to].heard_at) < hiccup;
+      gaps.push_back({from, to, reporter.heard_at - since >= wait && !may_be_a_hiccup});
     }
   }
   return gaps;

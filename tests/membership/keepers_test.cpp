@@ -558,8 +558,19 @@ TEST_F(Keepers, OfALauncherWaitOutAnOutageBeforeTheyGoOnWithTheirOwnHostAlone) {
   EXPECT_THAT(retired_by(first), ElementsAre(1, 2));
 }
 
+TEST_F(Keepers, RetireNobodyForAHiccupButDoNotWaitForOneAfterAnother) {
+  Desk& first = start_job(3);
+  members[0].unreachable = {2};
+  run(first, {0, 1}, 6s);
+  EXPECT_THAT(retired_by(first), IsEmpty());
+  run(first, all, 200ms);
+  run(first, {0, 1}, 3s);
+  EXPECT_THAT(retired_by(first), ElementsAre(2));
+}
+
 TEST_F(Keepers, DoNotTakeAFewLostReportsForACut) {
   Desk& first = start_job(3);
+  run(first, {0, 1}, 4700ms);  // With the next 3 s, it is the silence that loses rank 2.
   now += 3s;
   members[0].unreachable = members[1].unreachable = {2};
   run(first, {0, 1});

@@ -2,8 +2,6 @@
 # F7, F12, K1: a model-made test. Six hosts save in memory. Rank 0 is cut off from the other ranks, but reaches the keeper.
 # As it loses them, ranks 1 and 4 are paused for SPAN seconds (control: they are not). Only rank 0 may be retired.
 # So that it is the first to notice, the cut begins one way.
-# Known issue: retired ranks
-# Rare: in about one run of four, rank 0 is retired before its own reports count.
 source "$(dirname "$0")/../leads/lib.sh"
 build ../ledgers/rank
 scenario <<'END'

@@ -3,7 +3,6 @@
 # and wakes in time to stay a member (control: no first fault). After CALM seconds with no fault, ranks 1 and 3 (HARMED)
 # are cut off for SPAN seconds, which must cost only time. FIRST=outage makes the first fault 10 s without any network.
 # SECOND=pause makes the second a pause. ASKERS lists ranks that wait in `next_view` meanwhile.
-# Known issue: retired ranks
 source "$(dirname "$0")/../leads/lib.sh"
 build ../ledgers/rank
 scenario <<'END'
