@@ -74,7 +74,8 @@ class Group {
 
 /// Whether all members get an error of this code, and the view goes on.
 inline bool is_agreed(ErrorCode code) {
-  return code == ErrorCode::bad_checkpoint || code == ErrorCode::invalid_argument;
+  return code == ErrorCode::bad_checkpoint || code == ErrorCode::invalid_argument ||
+         code == ErrorCode::no_keeper;
 }
 
 }  // namespace landfall::checkpoint

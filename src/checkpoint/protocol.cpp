@@ -47,9 +47,10 @@ Restored Protocol::restore(const View& view, std::vector<PartId> parts) {
     if (!folder_) handover_->enter(*group_);
   }
   if (stage_ == Stage::outside) enter(view);
-  if (stage_ == Stage::removing) conclude();
+  // From this call, `bad_checkpoint` would tell the program to start from its beginning.
+  if (stage_ == Stage::removing) conclude(ErrorCode::no_keeper);
   if (stage_ == Stage::finished) return {.state = Restored::State::finished};
-  if (written_) commit_written();
+  repeat_failed_commit(ErrorCode::no_keeper);
 
   std::ranges::sort(parts);
   parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
@@ -165,7 +166,7 @@ void Protocol::save(std::uint64_t step, std::vector<SavedBlock> blocks) {
   if (stage_ != Stage::open)
     fail(ErrorCode::invalid_argument, "`save` must come after `restore` and before `finish`");
   // Until it is known which of the two counts, neither may be dropped to make room for a third.
-  if (written_) commit_written();
+  repeat_failed_commit(ErrorCode::bad_checkpoint);
 
   Plan plan = parts_.plan(*group_, last_, step, std::move(blocks));
   // Only now is it sure that no member has committed a save which failed here.
@@ -178,7 +179,7 @@ void Protocol::save(std::uint64_t step, std::vector<SavedBlock> blocks) {
 void Protocol::save_in_folder(Plan plan) {
   is_last_settled_ = false;
   adopt(folder_->write(*group_, plan.label, std::move(plan.share), !is_last_given_up_));
-  throw_if(commit({last_.sequence, note_of(saved_note, last_)}));
+  throw_if(commit({last_.sequence, note_of(saved_note, last_)}, ErrorCode::bad_checkpoint));
   folder_->remove_previous(*group_);
 }
 
@@ -196,11 +197,17 @@ void Protocol::save_in_memory(const Plan& plan) {
          "it is leaving, and those that stay have no room for its copies or are out of reach");
   });
   written_ = plan.label;
-  commit_written();
+  commit_written(ErrorCode::bad_checkpoint);
 }
 
-void Protocol::commit_written() {
-  throw_if(commit({written_->sequence, note_of(saved_note, *written_)}));
+void Protocol::repeat_failed_commit(ErrorCode if_unanswered) {
+  if (!written_) return;
+  group_->together([] {});  // A commit would wait for the keeper even if a member is lost.
+  commit_written(if_unanswered);
+}
+
+void Protocol::commit_written(ErrorCode if_unanswered) {
+  throw_if(commit({written_->sequence, note_of(saved_note, *written_)}, if_unanswered));
   adopt(*std::exchange(written_, std::nullopt));
   copies_->keep_only(last_);
 }
@@ -227,23 +234,24 @@ void Protocol::finish() {
   }
   if (folder_ && stage_ == Stage::closing) {
     final_base_ = folder_->base();
-    commit_patiently({removing_commit, note_of(removing_note, final_base_)});
+    commit_patiently({removing_commit, note_of(removing_note, final_base_)},
+                     ErrorCode::bad_checkpoint);
     stage_ = Stage::removing;
   }
-  conclude();
+  conclude(ErrorCode::bad_checkpoint);
 }
 
 /// The final commit comes last, since nothing after it can fail the job or is sure to happen.
-void Protocol::conclude() {
+void Protocol::conclude(ErrorCode if_unanswered) {
   if (folder_) folder_->remove_all(*group_, final_base_);
-  commit_patiently({final_commit});
+  commit_patiently({final_commit}, if_unanswered);
   stage_ = Stage::finished;
   handover_->finish();
 }
 
 /// All members commit, so that each has the entry in its copy of the log before any drops the last
 /// checkpoint. A keeper that is down costs this checkpoint, and the view goes on.
-Error Protocol::commit(const Commit& commit) {
+Error Protocol::commit(const Commit& commit, ErrorCode if_unanswered) {
   return group_->agree_on([&] {
     const Error error = error_of([&] {
       waiter_.await([&](Callback done) { group_->view().commit(commit, std::move(done)); });
@@ -251,14 +259,14 @@ Error Protocol::commit(const Commit& commit) {
     if (!error) return;
     const bool ends_view = error.code == ErrorCode::revoked || error.code == ErrorCode::replaced ||
                            error.code == ErrorCode::closed;
-    throw Exception(ends_view ? error.code : ErrorCode::bad_checkpoint, error.message);
+    throw Exception(ends_view ? error.code : if_unanswered, error.message);
   });
 }
 
 /// A program has no later call with which to make up for a `finish` that has failed.
-void Protocol::commit_patiently(const Commit& commit) {
+void Protocol::commit_patiently(const Commit& commit, ErrorCode if_unanswered) {
   constexpr int most_tries = 6;  // Each waits for the keeper for `peer_timeout`.
-  for (int tries = 1; const Error error = this->commit(commit); ++tries) {
+  for (int tries = 1; const Error error = this->commit(commit, if_unanswered); ++tries) {
     if (tries == most_tries) throw_if(error);
   }
 }

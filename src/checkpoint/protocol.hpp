@@ -45,11 +45,13 @@ class Protocol {
   void require_empty(std::vector<PartId> dropped);
   void save_in_folder(Plan plan);
   void save_in_memory(const Plan& plan);
-  void commit_written();
+  void commit_written(ErrorCode if_unanswered);
+  void repeat_failed_commit(ErrorCode if_unanswered);
   void adopt(const Label& saved);
-  void conclude();
-  Error commit(const Commit& commit);
-  void commit_patiently(const Commit& commit);
+  void conclude(ErrorCode if_unanswered);
+  /// `if_unanswered` is the call's code for a keeper that is down.
+  Error commit(const Commit& commit, ErrorCode if_unanswered);
+  void commit_patiently(const Commit& commit, ErrorCode if_unanswered);
 
   Waiter waiter_;
   std::uint64_t options_hash_;

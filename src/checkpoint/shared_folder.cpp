@@ -95,9 +95,24 @@ bool SharedFolder::is_own(const Survey& survey, const Group& group) const {
   return survey.origin.writer != 0 && survey.origin.writer - run_ <= group.view().number();
 }
 
-void SharedFolder::fail_as_overtaken(const Survey& survey) const {
+/// Its `finish` leaves the folder as empty as this run may have found it.
+void SharedFolder::require_no_finished_successor(const Survey& survey) const {
+  if (!was_overtaken_ || survey.newest.number > 0) return;
+  fail(ErrorCode::bad_checkpoint,
+       "another run has taken over {}, and has since finished or lost its checkpoint: only one run "
+       "can save in a folder",
+       path_.string());
+}
+
+/// Only the leader may have seen it, and any member may be replaced.
+void SharedFolder::agree_on_overtaking(Group& group) {
+  was_overtaken_ = group.reduce(std::vector{was_overtaken_ ? 1 : 0}, Reduce::max).front() != 0;
+}
+
+void SharedFolder::fail_as_overtaken(const Survey& survey) {
   if (survey.fault == Survey::Fault::other_subject)
     throw Exception(ErrorCode::bad_checkpoint, survey.explanation);
+  was_overtaken_ = true;
   fail(ErrorCode::bad_checkpoint,
        "another run has taken over {} and saved {} there: only one run can save in a folder",
        path_.string(), survey.newest.name());
@@ -125,8 +140,10 @@ void SharedFolder::withdraw_interrupted(Group& group) {
 Survey SharedFolder::locate(Group& group) {
   agree_on_subject(group);
   withdraw_interrupted(group);
+  agree_on_overtaking(group);
   Survey found = survey_on_all(group);
   group.together([&] {
+    require_no_finished_successor(found);
     const bool has_chosen = has_saved_ || (has_tried_to_save_ && found.newest != base_);
     const bool is_successors = has_chosen && found.label.sequence > 0 && !is_own(found, group);
     if (is_successors || found.fault == Survey::Fault::other_subject) fail_as_overtaken(found);
@@ -189,6 +206,7 @@ std::vector<PartId> SharedFolder::with_blocks(const Label& label,
 
 Survey SharedFolder::survey_as_owner(const Group& group, bool may_be_empty) {
   Survey found = survey();
+  if (!may_be_empty) require_no_finished_successor(found);
   if (found.newest == base_ || is_own(found, group)) return found;
   if (found.newest.number > 0) fail_as_overtaken(found);
   if (!may_be_empty) fail_as_gone(base_);
@@ -288,6 +306,7 @@ Label SharedFolder::write(Group& group, Label label, Share share, bool is_last_s
     throw;
   }
   interrupted_ = 0;
+  was_overtaken_ = false;
   base_ = Entry::of(label);
   note_saved(label);
   return label;
@@ -295,6 +314,7 @@ Label SharedFolder::write(Group& group, Label label, Share share, bool is_last_s
 
 /// If the draft was taken away, that is the cause of whatever has failed.
 void SharedFolder::give_up(Group& group, const Label& label) {
+  agree_on_overtaking(group);
   group.by_leader([&] {
     if (draft_ != Entry::draft_of(label)) return;
     const bool was_taken = on_disk([label](const Folder& folder, Errand&) {
@@ -312,7 +332,11 @@ void SharedFolder::remove_previous(Group& group) {
 }
 
 void SharedFolder::require_no_successor(Group& group) {
-  group.by_leader([&] { survey_as_owner(group, true); });
+  const Error refusal = group.agree_on([&] {
+    if (group.leads()) require_no_finished_successor(survey_as_owner(group, true));
+  });
+  if (refusal) agree_on_overtaking(group);
+  throw_if(refusal);
 }
 
 void SharedFolder::remove_all(Group& group, const Entry& base) {

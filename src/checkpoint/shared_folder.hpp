@@ -54,7 +54,9 @@ class SharedFolder {
   [[nodiscard]] bool is_own(const Survey& survey, const Group& group) const;
   /// Throws unless the newest checkpoint is this run's, or there is none and that `may_be_empty`.
   Survey survey_as_owner(const Group& group, bool may_be_empty = false);
-  [[noreturn]] void fail_as_overtaken(const Survey& survey) const;
+  void require_no_finished_successor(const Survey& survey) const;
+  void agree_on_overtaking(Group& group);
+  [[noreturn]] void fail_as_overtaken(const Survey& survey);
   [[noreturn]] void fail_as_taken_in_save() const;
   [[noreturn]] void fail_as_gone(const Entry& entry) const;
 
@@ -84,6 +86,7 @@ class SharedFolder {
   std::uint64_t interrupted_ = 0;  ///< The nonce of a save that has begun and not succeeded.
   bool has_tried_to_save_ = false;
   bool has_saved_ = false;
+  bool was_overtaken_ = false;  ///< By another run of this subject, since this one last saved.
   bool has_flushed_parents_ = false;
   bool has_told_of_fresh_start_ = false;
   bool has_warned_of_leftover_ = false;

@@ -88,6 +88,23 @@ TEST_F(InAFolder, OnlyTheFirstOfTwoRunsToSaveGoesOn) {
   }
 }
 
+TEST_F(InAFolder, ARefusedRunStaysRefusedAfterTheOtherHasFinished) {
+  Job twin(2, options_);
+  twin.expect_to_resume_from(0);
+  Job winner(2, options_);
+  winner.start_and_save(10);
+  EXPECT_THAT(twin.save(1), all_refuse("another run has taken over"));
+  EXPECT_THAT(winner.finish(), all_succeed());
+  EXPECT_THAT(twin.save(2), all_refuse("has since finished"));
+  EXPECT_THAT(twin.finish(), all_refuse("has since finished"));
+  for (const Rank rank : {0, 1}) {
+    twin.replace(rank);
+    twin.next_view();
+    EXPECT_THAT(twin.restore(), all_refuse("has since finished"));
+  }
+  EXPECT_EQ(attempts(), 0);
+}
+
 TEST_F(InAFolder, ARunThatHasSavedNeverTakesAnotherRunsCheckpoint) {
   Job first(2, options_);
   first.start_and_save(10);

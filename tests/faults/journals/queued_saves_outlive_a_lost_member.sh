@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # F1: a model-made test. The keeper is down (control: it runs), and three saves in memory are pending when a member is
 # killed. All must end within 10 s of that.
-# Known issue: the saves ended after
 source "$(dirname "$0")/../leads/lib.sh"
 build ../ledgers/rank
 scenario <<'END'

@@ -2,7 +2,6 @@
 # K6, and checkpoints.md on two runs: a model-made test. A job is submitted twice on an empty folder. The first run saves,
 # and the twin's save is refused (control: and the twin is ended). The first run then finishes. The twin's later saves must
 # still fail, so that the next job starts afresh.
-# Known issue: was refused the folder, and then saved
 source "$(dirname "$0")/../saves/lib.sh"
 build ../saves/saver
 touch twin.1 twin.2 first.finish
