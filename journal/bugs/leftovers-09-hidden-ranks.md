@@ -27,3 +27,9 @@ or every program in `docker run -it` would print the line. Test: sites/scripts_i
 
 **A third form.** A script on a terminal, as under `docker run -t`, now counts too. What keeps the line out of
 `docker run -it` is the interactive shell, which is known by its ignoring SIGTSTP. Test: sites/containers_on_terminals_run_alone.sh.
+
+**Why the mute form stays open.** The program sees the same as in a container that a user starts by hand, where it must run
+alone. The launcher then sees the same as from `docker run IMAGE echo hello`, which must give 0. So a fix must break one of those.
+../patches/mute-containers-refuse.patch breaks the first, as narrowly as it can: `join` refuses if standard output leads to a
+daemon and standard error does not. The job of sites/mute_containers_run_alone.sh then fails, with no cause shown. But a plain
+`./program 2>errors` in a container's script gives 1 in place of 0, and ranks with `>>log 2>&1` still run alone with status 0.

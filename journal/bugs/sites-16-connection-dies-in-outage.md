@@ -8,6 +8,10 @@
 and the launcher owns neither end's socket. Any earlier verdict would end healthy ranks after an outage of 16
 s, as user-01 did. To carry the streams over to a new connection would be a new protocol.
 
+**Attempt.** ../patches/one-resend-after-an-outage.patch waits for one resend in place of two. The dead connection's ranks
+then fail after 34 s, in 2 of 2 runs. But a live connection that loses its packets until 31 s has its healthy ranks
+ended at 34 to 35 s, in 2 of 2. Without the patch they still ran at 75 s, in 2 of 2. So it would end jobs to save a wait.
+
 **Test.** sites/connection_dies_in_outage.sh is expected to fail.
 
 **Cost.** None.

@@ -7,7 +7,8 @@
 **Fix.** The folder and that file must have the inodes and times of birth with which they began. The change time is not
 used, since merely taking a backup with hard links changes it.
 
-**Still open.** `rsync --delete` into the folder should take the marks and keep both inodes. That was not run.
+**Still open.** `rsync --delete` into the folder takes the marks and keeps both inodes. That looks like a task that
+never left its mark. upgrades/slurm_folder_restored_in_place.sh is expected to fail.
 
 **Test.** upgrades/slurm_restored_folder_fails_job.sh.
 

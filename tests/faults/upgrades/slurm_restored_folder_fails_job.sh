@@ -16,7 +16,11 @@ sbatch --wait --ntasks=2 --output=log "$CHECKOUT/examples/slurm/job.sbatch" ./sc
 within 30 has log 'saved [0-9]' || exit
 cp -a landfall-1.0 backup
 within 30 has log '0: solved' && within 30 has log '1: solved' && sleep 2 || exit
-control || { mv landfall-1.0 old && mv -T backup landfall-1.0; } || exit
+if [[ ${IN_PLACE:-} ]]; then
+  control || for file in landfall-1.0/*; do [[ -e backup/${file#*/} ]] || rm -r "$file"; done
+else
+  control || { mv landfall-1.0 old && mv -T backup landfall-1.0; } || exit
+fi
 touch stored
 wait $!
 END
