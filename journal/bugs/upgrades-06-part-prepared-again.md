@@ -5,8 +5,10 @@
 **Cause.** `--only` chose relays for 32 cores even if `--cores` was given, and a whole `prepare` did not. The refusal then
 asked for the same `--cores`, which all had.
 
-**Fix.** `--only` assumes 32 cores only without `--cores`. So the refusal's advice always works.
+**Fix.** `prepare` always assumes 32 cores for that choice. A first fix used `--cores` under `--only` too. The next
+model-made test showed that hosts which each gave their own number were then refused.
 
-**Test.** `upgrades/part_prepared_again_is_refused`.
+**Tests.** `upgrades/part_prepared_again_is_refused` and `terms/hosts_with_their_own_cores`.
 
-**Cost.** Parts made with `--only` and different `--cores` can be refused, by that message.
+**Cost.** With `--link` and fewer than 32 cores a rank, prepared parts may relay more blocks. A part of 0.4 beside a new one
+can be refused, and the error says to prepare all again.

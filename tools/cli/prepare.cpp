@@ -129,8 +129,8 @@ void add_prepare_command(CLI::App& app) {
 
   command.callback([arguments] {
     const Clock::time_point began = Clock::now();
-    if (arguments->only && arguments->cores == 0)
-      arguments->planners = replay::Plan::Planners::each_host;
+    // Any part may be made again later, on its own host.
+    arguments->planners = replay::Plan::Planners::each_host;
     Preparation preparation(*arguments, 1);
     // The report is rank 0's, so no other part needs the simulated time.
     if (arguments->only.value_or(0) == 0) preparation.simulate();

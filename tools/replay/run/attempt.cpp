@@ -107,7 +107,8 @@ void Attempt::start(const Part& part, Resumption resumption) {
   const auto add = [](std::uint64_t& sum, std::uint64_t more) { sum += more; };
   if (team_.broadcast(team_.reduce(relay_balance(part), add)) != 0) {
     throw std::invalid_argument(
-        "the parts were prepared for different numbers of cores: give all the same --cores");
+        "the parts were prepared for different numbers of cores: prepare all again, with "
+        "the same --cores");
   }
   part_ = &part;
   runner_.emplace(part, options_.window, messenger_, scheduler_, *failure_, std::move(resumption));
