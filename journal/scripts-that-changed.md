@@ -2,7 +2,7 @@
 
 A model-made check ran two sets of model-made fault scripts against edbb083, on a heavily loaded machine: 107 that held at the
 release 78584e8, and 109 that had shown its hangs, false losses, crashes, start-up faults and lesser bugs. The scripts are not in this
-repository. None showed lost data or a wrong answer. The last section has the one figure that got worse.
+repository. None showed lost data or a wrong answer. "Still failing" has the one figure that got worse. The sections after it check later changes to tests.
 
 ## Scripts that held at the release
 
@@ -50,3 +50,37 @@ The cause of that was not looked into, and it was not run on six quiet cores.
 | 78584e8 | 2, 7, 0 | 10.7, 7.2, 10.0 |
 | edbb083 | 0, 0, 0 | 13.2, 10.4, 11.9 |
 | edbb083, once on two cores | 7 | 13.1 |
+
+## Tests that changed between e26b4656 and 939509be
+
+This check is model-made, by a model that wrote none of the changes. Its runs had three cores of a loaded machine.
+
+| Change | Was the old form wrong? | Is the new one as strict? |
+|---|---|---|
+| Three short `Chaos` tests accept status 3 | Not in a release build, where 120 of 120 runs gave 0. No sanitizer was run | **No.** A wait that is put down to a late worker passes in every build |
+| The recorder's test of late turns | Yes: it took a sleep for lateness | Stricter. It caught both planted faults: a sleep taken for work, and work taken for a sleep |
+| The checker's doctored histories | Yes: they let a pair with a relay be lost | By reading, yes. Three only moved, and the end of a fault no longer counts as a tile's progress. The checker itself has gained the excuse of late workers |
+| `rows_wait_leaves_synchronous_send` has no reference run | Yes: Debian's StarPU-MPI gave the wrong value in 1 of 24 runs | Yes. It fails 3 of 3 with the adapter of e26b4656. Release 0.4 holds |
+| `compare` tries its reference three times | Landfall has no part in that run | Yes, by reading. Landfall still gets one try |
+| Eight StarPU scripts are `Busy` | Not shown. Their limits only detect hangs | The limits are the same, but the scripts meet less crowding. By reading only |
+| Two handover scripts are `Busy` | **No.** They time a promise, 6.8 s | **No.** Unmarked, beside six chaos jobs, `close_waits_for_stopped_ranks` took 7.3 and 7.7 s in 2 of 5 runs. That was not traced. The other held 5 of 5, in up to 6.73 s |
+| `one_short_cut_on_a_long_path` is `Rare` | Not shown: the bug showed in 10 of 10 runs | For the library, yes. But a fix would now go unnoticed |
+| The known issue of a detour has 1.9 s, not 1.5 s | Outdated: 1.5 s now passes | **Not quite.** The old case became no passing test. `LongPath` stops at 1.3 s |
+| Seed 239 of flows is a known issue | **No.** A `readmit` fails after 11.0 s, and that seed passes at e26b4656 | **No,** it is an open bug. Its kind was known before. Of seeds 1 to 4,000, two failed then and only this one fails now |
+| `early_replacement_is_shut_out` | Yes: with one rank's second request delayed, it failed right code 2 of 2 times | Yes, for its bug. It fails 3 of 3 at release 0.4, and holds 3 of 3 now |
+| `isolate` takes no user namespace as root | Probably: [the cause](bugs/new-small-pipes-fail-a-launch-test.md) was inferred | Its checks are the same. A run as root no longer tries a user namespace there. By reading only |
+| `LongPath` no longer times a tile's error | **No.** Its bound had already gone from 17 to 29 s | **No,** it is [an open bug](bugs/paths-02-long-paths.md) |
+
+## Tests that changed between 939509be and 8a67a7be
+
+The same check found no test removed. Tests that only gained cases or lost a known issue's mark are left out.
+
+| Change | Verdict |
+|---|---|
+| The oneTBB and OpenMP tests were split into files | As strict: every line of every test is still there |
+| The commit, save and get in a full arena | Their wait for a hang grew from 5 s to 60 s, or 15 s for the get. Each still shows its hang at 939509be |
+| `barrier_after_an_unawaited_send_hangs` is `Busy`, and must hold | Stricter. It fails at 939509be |
+| `Keepers.DoNotTakeAFewLostReportsForACut` has 4.7 s more of silence | The old form demanded a retirement for a hiccup. The new one still fails once the rule that it guards is taken out |
+| `AddressSpace` sets its limit again if the use has grown | By reading, the old form raced, and the checks are the same |
+| The keepers' model | Stricter, by reading: it drops `ONE_FOLDER_EACH`, and a known failure must now hold. `NO_GATE` and `NO_WITNESS` are planted with the new rule off, each beside a control |
+| The chaos checker leaves the loss of a starved rank unjudged | It is a new excuse. Such a run gives status 3, so a test that accepts 3 passes with that loss |
