@@ -35,7 +35,10 @@ for _, life, (number, view, source, tag, size, place) in lines["got"]:
     sender, posted = sends.get(number, (0, []))
     if posted and "lasting=1" in lines["job"][0][2]:
         view = posted[0]
-    rule(posted == [view, rank[life], tag, size] and rank[sender] == source, f"message {number} was not sent so")
+    rule(
+        posted == [view, rank[life], tag, size] and rank[sender] == source,
+        f"message {number} was not sent so",
+    )
     flows[life, view, sender, tag].append((int(place), int(number)))
 for flow, arrivals in flows.items():
     numbers = [each for position, each in sorted(arrivals) if position]
@@ -48,45 +51,71 @@ last_sent: dict[tuple[object, ...], int] = {}
 for _, life, (number, code, delivery) in lines["sent"]:
     view, to, tag, _ = sends[number][1]
     if code == "ok":
-        rule(number in got or holders.get((run[life], view, to)) not in done, f"send {number} succeeded, and never came")
-        rule(life not in in_order or last_sent.get((life, view, to, tag), 0) < int(number), f"send {number} completed late")
+        rule(
+            number in got or holders.get((run[life], view, to)) not in done,
+            f"send {number} succeeded, and never came",
+        )
+        rule(
+            life not in in_order or last_sent.get((life, view, to, tag), 0) < int(number),
+            f"send {number} completed late",
+        )
         last_sent[life, view, to, tag] = int(number)
     elif delivery == "1":
         rule(number not in got, f"send {number} was {code} and not delivered, but came")
-rule(len({words[0] for _, _, words in lines["sent"]}) == len(lines["sent"]), "a send completed twice")
+rule(
+    len({words[0] for _, _, words in lines["sent"]}) == len(lines["sent"]), "a send completed twice"
+)
 
 agreed: dict[tuple[str, ...], list[str]] = {}
 for _, life, words in lines["view"]:
     rule(agreed.setdefault(("view", run[life], words[0]), words) == words, f"two views {words[0]}")
-saved = [(when, run[life], int(words[2])) for when, life, words in lines["saved"] if words[1] == "ok"]
+saved = [
+    (when, run[life], int(words[2])) for when, life, words in lines["saved"] if words[1] == "ok"
+]
 began = {(life, words[0]): when for when, life, words in lines["restore"]}
 for end, life, words in lines["restored"]:
     if words[1] != "ok":
         continue
-    rule(agreed.setdefault(("restore", run[life], words[0]), words) == words, f"restores differ in view {words[0]}")
+    rule(
+        agreed.setdefault(("restore", run[life], words[0]), words) == words,
+        f"restores differ in view {words[0]}",
+    )
     finishers = {run[each] for when, each, _ in lines["finish"] if when < end}
     confirmed = max((step for when, _, step in saved if when < began[life, words[0]]), default=0)
     if words[2] == "2":
         rule(run[life] in finishers, "finished, with no finish")
     elif not finishers - {run[life]}:
-        rule(int(words[3]) >= confirmed, f"life {life} restored step {words[3]} after {confirmed} was saved")
+        rule(
+            int(words[3]) >= confirmed,
+            f"life {life} restored step {words[3]} after {confirmed} was saved",
+        )
 first_finish = min((when for when, _, _ in lines["finish"]), default=1e18)
 savers: dict[int, str] = {}
 for when, saver, step in saved:
-    rule(when > first_finish or savers.setdefault(step, saver) == saver, f"two runs saved step {step}")
+    rule(
+        when > first_finish or savers.setdefault(step, saver) == saver,
+        f"two runs saved step {step}",
+    )
 for _, life, words in lines["restored"] + lines["saved"] + lines["finished"]:
     text = " ".join(words)
     is_excused = "keeper" in text or (has_rival and "another run" in text)
-    rule(words[1] not in ("bad_checkpoint", "invalid_argument") or is_excused, f"life {life}: {text}")
+    rule(
+        words[1] not in ("bad_checkpoint", "invalid_argument") or is_excused, f"life {life}: {text}"
+    )
 rule(has_rival or done, "nobody finished")
 rule(has_rival or not done or not glob.glob("saves/checkpoint-[1-9]*"), "finish left a checkpoint")
 failed = {life for _, life, _ in lines["failed"]}
 for _, _, (name, status, pid) in lines["status"]:
     is_explained = pids.get(pid) in failed or (has_rival and status in ("8", "9"))
-    rule(status in ("0", "-9") or (is_explained and status != "None"), f"{name} (life {pids.get(pid)}) has status {status}")
+    rule(
+        status in ("0", "-9") or (is_explained and status != "None"),
+        f"{name} (life {pids.get(pid)}) has status {status}",
+    )
 
 need(lines["send"], "nothing was sent")
-counts = ", ".join(f"{len(lines[verb])} {verb}" for verb in ("send", "get", "collective", "save", "view"))
+counts = ", ".join(
+    f"{len(lines[verb])} {verb}" for verb in ("send", "get", "collective", "save", "view")
+)
 summary = f"{' '.join(lines['job'][0][2])}; {' '.join(words[0] for _, _, words in lines['fault'])}; {counts}"
 if faults:
     bug(f"{len(faults)} faults: {'; '.join(faults[:3])} ({summary})")

@@ -20,7 +20,12 @@ KINDS = "kill kill kill kill pause pause pause reset corrupt regroup" + " rival"
 KINDS += " cut link keeperkill keeperpause oldlog hostkill" * (MODE != "launcher")
 KINDS += " leave leave leave" * (MODE == "restarts")
 KINDS += " massacre massacre" * (IN_FOLDER and MODE != "spares")
-job = Job(SIZE, folder=MODE == "spares" or dice.random() < 0.5, LANDFALL_PEER_TIMEOUT=TIMEOUT, LANDFALL_JOIN_TIMEOUT=15)
+job = Job(
+    SIZE,
+    folder=MODE == "spares" or dice.random() < 0.5,
+    LANDFALL_PEER_TIMEOUT=TIMEOUT,
+    LANDFALL_JOIN_TIMEOUT=15,
+)
 job.hosts = [job.hosts[rank // PER_HOST] for rank in range(SIZE)]
 if not job.folder:
     sh("cat >hosts", "".join(host.address + "\n" for host in job.hosts))
@@ -31,7 +36,13 @@ if dice.random() < 0.5:
 record = open("faults", "w", buffering=1)  # noqa: SIM115 It is written until the process ends.
 children: list[Process] = []
 LASTING = os.environ.get("LASTING", dice.choice("011"))
-COMMON = {"PARTS": dice.choice(["1", "7", "7", "2500"]), "LASTING": LASTING, "STEPS": str(STEPS), "IN_FOLDER": str(IN_FOLDER), "LANDFALL_PEER_TIMEOUT": str(TIMEOUT)}
+COMMON = {
+    "PARTS": dice.choice(["1", "7", "7", "2500"]),
+    "LASTING": LASTING,
+    "STEPS": str(STEPS),
+    "IN_FOLDER": str(IN_FOLDER),
+    "LANDFALL_PEER_TIMEOUT": str(TIMEOUT),
+}
 
 
 def note(text: str) -> None:
@@ -49,7 +60,12 @@ def settings() -> dict[str, str]:
 
 
 def start(rank: int, restarted: int = 0) -> None:
-    own = {"LANDFALL_RANK": rank, "LANDFALL_RESTARTED": restarted, "LANDFALL_SIZE": SIZE + SPARES, "LANDFALL_SPARES": SPARES}
+    own = {
+        "LANDFALL_RANK": rank,
+        "LANDFALL_RESTARTED": restarted,
+        "LANDFALL_SIZE": SIZE + SPARES,
+        "LANDFALL_SPARES": SPARES,
+    }
     env = {**job.env, **job.rank_env, **settings(), **{k: str(v) for k, v in own.items()}}
     children.append(Process(f"r{rank}", job.hosts[rank % SIZE], ["./diarist"], env))
 
@@ -136,9 +152,16 @@ def harm(kind: str, rank: int, pid: int) -> None:
             host.drop([dice.choice([each for each in job.hosts if each is not host])])
         else:
             offset = dice.choice([dice.randrange(32, 100), dice.randrange(100, 1400)])
-            what = "reject with tcp reset" if kind == "reset" else f"tcp doff 8 meta length > {offset + 21} @th,{8 * offset},8 set 85"
-            sh(" ".join(host.command("nft", "-f", "-")), "table ip n { chain i { type filter hook input priority 0; "
-               f"ip protocol tcp numgen random mod {dice.choice([20, 100, 300])} == 0 {what}; }}; }}\n")
+            what = (
+                "reject with tcp reset"
+                if kind == "reset"
+                else f"tcp doff 8 meta length > {offset + 21} @th,{8 * offset},8 set 85"
+            )
+            sh(
+                " ".join(host.command("nft", "-f", "-")),
+                "table ip n { chain i { type filter hook input priority 0; "
+                f"ip protocol tcp numgen random mod {dice.choice([20, 100, 300])} == 0 {what}; }}; }}\n",
+            )
         time.sleep(span() if kind in ("cut", "link") else 0.6)
         partition()
     note(f"healed {kind}")
@@ -149,7 +172,9 @@ def disturb(kind: str, known: set[str]) -> None:
     note(f"fault +{kind}")
     time.sleep(dice.random() * dice.choice([0.01, 0.05, 0.2]))
     if kind == "suspend":
-        pids = [each[1] for each in living()] + [each.process.pid for each in children if each.status() is None]
+        pids = [each[1] for each in living()] + [
+            each.process.pid for each in children if each.status() is None
+        ]
         for pid in pids:
             send(pid, signal.SIGSTOP)
         time.sleep(dice.choice([1, 3, 7]))
@@ -179,27 +204,48 @@ def has_saved_since(moment: float) -> bool:
     def began(text: str) -> float:
         saves = [line.split() for line in text.splitlines() if " save" in line]
         good = {(each[2], each[4]) for each in saves if each[1:4:2] == ["saved", "ok"]}
-        return max((float(each[0]) for each in saves if each[1] == "save" and tuple(each[2:4]) in good), default=0)
+        return max(
+            (float(each[0]) for each in saves if each[1] == "save" and tuple(each[2:4]) in good),
+            default=0,
+        )
 
     time.sleep(0.05)
     return any(began(text) > moment for text in diaries())
 
 
-note(f"job {MODE} {HOSTS}x{PER_HOST} lasting={LASTING} parts={COMMON['PARTS']} in_folder={IN_FOLDER} job_folder={bool(job.folder)} keeper={job.keeper_hosts[0].name}")
+note(
+    f"job {MODE} {HOSTS}x{PER_HOST} lasting={LASTING} parts={COMMON['PARTS']} in_folder={IN_FOLDER} job_folder={bool(job.folder)} keeper={job.keeper_hosts[0].name}"
+)
 if MODE == "launcher":
-    launch(0, SIZE, dice.choice(["--restart --max-restarts 99", "--restart --max-restarts 1 --min-ranks 1"]))
+    launch(
+        0,
+        SIZE,
+        dice.choice(["--restart --max-restarts 99", "--restart --max-restarts 1 --min-ranks 1"]),
+    )
 else:
     keeper = job.keeper()
     for each_rank in range(SIZE + SPARES):
         start(each_rank)
 for step in [*sorted(dice.sample(range(1, STEPS - 5), 2)), STEPS]:
-    until(lambda: is_over() or any(f" ok {step} \n" in text or f" ok {step + 1} \n" in text for text in diaries()), 30)  # noqa: B023
+    until(
+        lambda step=step: (
+            is_over()
+            or any(f" ok {step} \n" in text or f" ok {step + 1} \n" in text for text in diaries())
+        ),
+        30,
+    )
     time.sleep(dice.random() * dice.choice([0, 0.01, 0.04]))
     if len(members := living()) < 2:
         break
     fault = dice.choice(os.environ.get("FAULTS", KINDS).split())
     seconds = "suspend again hiccup regroup reset" + " keeperpause" * (MODE != "launcher")
-    second = threading.Thread(target=disturb, args=[dice.choice(os.environ.get("MORE_FAULTS", seconds).split()), set(glob.glob("diary-*"))])
+    second = threading.Thread(
+        target=disturb,
+        args=[
+            dice.choice(os.environ.get("MORE_FAULTS", seconds).split()),
+            set(glob.glob("diary-*")),
+        ],
+    )
     if fault in ("kill", "leave", "massacre", "regroup", "rival"):
         second.start()
     harm(fault, *dice.choice(members)[:2])
