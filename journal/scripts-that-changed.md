@@ -57,7 +57,7 @@ This check is model-made, by a model that wrote none of the changes. Its runs ha
 
 | Change | Was the old form wrong? | Is the new one as strict? |
 |---|---|---|
-| Three short `Chaos` tests accept status 3 | Not in a release build, where 120 of 120 runs gave 0. No sanitizer was run | **No.** A wait that is put down to a late worker passes in every build |
+| Three short `Chaos` tests accept status 3 | Not in a release build, where 120 of 120 runs gave 0. No sanitizer was run | **No.** A wait that is put down to a late worker passed in every build. They now accept it only under a sanitizer |
 | The recorder's test of late turns | Yes: it took a sleep for lateness | Stricter. It caught both planted faults: a sleep taken for work, and work taken for a sleep |
 | The checker's doctored histories | Yes: they let a pair with a relay be lost | By reading, yes. Three only moved, and the end of a fault no longer counts as a tile's progress. The checker itself has gained the excuse of late workers |
 | `rows_wait_leaves_synchronous_send` has no reference run | Yes: Debian's StarPU-MPI gave the wrong value in 1 of 24 runs | Yes. It fails 3 of 3 with the adapter of e26b4656. Release 0.4 holds |

@@ -13,8 +13,13 @@ namespace {
 
 /// Under a sanitizer one tile can keep a worker for many seconds, so a run may have unjudged waits.
 nlohmann::json report_of(const launch::Command& options) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
   return nlohmann::json::parse(launch::run_command(launch::wrapped(
       {"sh", "-c", R"("$0" chaos "$@" || [ $? = 3 ])", LANDFALL_COMMAND}, options)));
+#else
+  return nlohmann::json::parse(
+      launch::run_command(launch::wrapped({LANDFALL_COMMAND, "chaos"}, options)));
+#endif
 }
 
 TEST(Chaos, ShortRunKeepsThePromises) {
