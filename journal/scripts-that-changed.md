@@ -65,7 +65,7 @@ This check is model-made, by a model that wrote none of the changes. Its runs ha
 | Eight StarPU scripts are `Busy` | Not shown. Their limits only detect hangs | The limits are the same, but the scripts meet less crowding. By reading only |
 | Two handover scripts are `Busy` | **No.** They time a promise, 6.8 s | **No.** Unmarked, beside six chaos jobs, `close_waits_for_stopped_ranks` took 7.3 and 7.7 s in 2 of 5 runs. That was not traced. The other held 5 of 5, in up to 6.73 s |
 | `one_short_cut_on_a_long_path` is `Rare` | Not shown: the bug showed in 10 of 10 runs | For the library, yes. But a fix would now go unnoticed |
-| The known issue of a detour has 1.9 s, not 1.5 s | Outdated: 1.5 s now passes | **Not quite.** The old case became no passing test. `LongPath` stops at 1.3 s |
+| The known issue of a detour has 1.9 s, not 1.5 s | Outdated: 1.5 s now passes | **Not quite.** The old case became no passing test. `LongPath` now has it |
 | Seed 239 of flows is a known issue | **No.** A `readmit` fails after 11.0 s, and that seed passes at e26b4656 | **No,** it is an open bug. Its kind was known before. Of seeds 1 to 4,000, two failed then and only this one fails now |
 | `early_replacement_is_shut_out` | Yes: with one rank's second request delayed, it failed right code 2 of 2 times | Yes, for its bug. It fails 3 of 3 at release 0.4, and holds 3 of 3 now |
 | `isolate` takes no user namespace as root | Probably: [the cause](bugs/new-small-pipes-fail-a-launch-test.md) was inferred | Its checks are the same. A run as root no longer tries a user namespace there. By reading only |

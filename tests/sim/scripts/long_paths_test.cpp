@@ -81,5 +81,14 @@ TEST(LongPath, ThatDiesIsReplacedByADetour) {
   });
 }
 
+TEST(LongPath, OfASecondAndAHalfIsReplacedByADetourForItsFirstMessage) {
+  Script script({.size = 4, .physics = {.latency = 750ms}, .warm_up = 10s});
+  for (const Rank rank : ranks(0, 4)) script.scale_deadlines(rank, 60s);
+  script.cut_both_ways(0, 1, 100s);
+  script.run_until_done(script.transfer(0, 1).send);
+  script.run_for(20s);
+  EXPECT_THAT(script.losses(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace landfall::sim
