@@ -49,7 +49,7 @@ holders = {(run[life], words[0], rank[life]): life for _, life, words in lines["
 done = {life for _, life, _ in lines["done"]}
 last_sent: dict[tuple[object, ...], int] = {}
 for _, life, (number, code, delivery) in lines["sent"]:
-    view, to, tag, _ = sends[number][1]
+    view, to, tag = sends[number][1][:3]
     if code == "ok":
         rule(
             number in got or holders.get((run[life], view, to)) not in done,

@@ -1,6 +1,7 @@
 """harm_diarists.py SEED: a model-made test of one short job of diarist.cpp, harmed on one host at a time."""
 
 import contextlib
+import functools
 import glob
 import os
 import random
@@ -102,13 +103,18 @@ def span() -> float:
     return TIMEOUT * dice.choice([0.02, 0.3, dice.uniform(0.9, 1.5), dice.uniform(1.2, 2.3)])
 
 
+def has_reached(step: int) -> bool:
+    marks = (f" ok {step} \n", f" ok {step + 1} \n")
+    return is_over() or any(mark in text for text in diaries() for mark in marks)
+
+
 def harm(kind: str, rank: int, pid: int) -> None:
     global keeper
     host = next((each.host for each in children if each.process.pid == pid), job.hosts[0])
     note(f"fault {kind} {rank} {pid}")
     if kind == "regroup":
         for _ in range(20):
-            send(dice.choice(living() or [(0, pid)])[1], signal.SIGUSR2)
+            send(dice.choice([each[1] for each in living()] or [pid]), signal.SIGUSR2)
             time.sleep(dice.random() * 0.05)
     elif kind in ("leave", "massacre"):
         victims = [each for each in living() if each[1] != pid and dice.random() < 0.7]
@@ -227,13 +233,7 @@ else:
     for each_rank in range(SIZE + SPARES):
         start(each_rank)
 for step in [*sorted(dice.sample(range(1, STEPS - 5), 2)), STEPS]:
-    until(
-        lambda step=step: (
-            is_over()
-            or any(f" ok {step} \n" in text or f" ok {step + 1} \n" in text for text in diaries())
-        ),
-        30,
-    )
+    until(functools.partial(has_reached, step), 30)
     time.sleep(dice.random() * dice.choice([0, 0.01, 0.04]))
     if len(members := living()) < 2:
         break
