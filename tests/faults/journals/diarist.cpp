@@ -266,7 +266,7 @@ struct Work {
     const Rank root = view.members()[step % view.members().size()];
     const std::size_t size = std::size_t{3} << step * 7 % 19;
     const bool is_root = root == node.rank();
-    auto check = [this](const char* name, Shared buffer, auto is_right) {
+    auto check = [this](const char* name, const Shared& buffer, auto is_right) {
       ++combining;
       return [=, this](Completion done) {
         enter("collective %s", code_of(done));

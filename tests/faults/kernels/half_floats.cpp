@@ -1,6 +1,10 @@
 #include <array>
 #include <landfall/landfall.hpp>
 
+#ifndef ELEMENT
+#define ELEMENT float
+#endif
+
 int main() {
   landfall::ThreadPool pool;
   auto node = landfall::Node::join(landfall::Options::from_environment(), pool);
