@@ -27,7 +27,6 @@ and 5 s and two dials of 0.8 s round trips are over 10 s.
 **Undone for tiles.** Two hiccups still lost a tile's sender at a round trip of 0.5 s, in 20 of 20 runs of `tile_meets_two_short_hiccups` on quiet
 cores. We first blamed `has_failed_twice`, but both that script and `tile_meets_two_spells_of_damage` failed without it. Taking out
 [the puller's changes](../patches/tiles-fail-sooner-on-long-paths.patch) mended both. So the table's row for a tile is that patch's, and
-`LongPath` no longer times a tile's error. One simulated tile was still pending after 29 s, at a round trip of 0.4 s, which was not compared with the release.
- The rule stays for records, where [two hiccups can still lose a peer](../finds/distances.md).
+The rule stays for records. A tile that stayed pending was [a bug of its own](paths-08-tiles-hung-on-long-paths.md), and so are [two hiccups](paths-09-two-hiccups-on-a-long-path.md).
 
 **Cost.** Five more words to clear for each chunk.

@@ -50,6 +50,34 @@ TEST(FalseLoss, NotFromACutWithResetsOnARoundTripOfOverASecond) {
   EXPECT_THAT(script.losses(), IsEmpty());
 }
 
+/// The path works between two attempts, which are five round trips apart.
+TEST(FalseLoss, NotFromTwoHiccupsOfARecordOnALongPath) {
+  const KnownIssue issue(a_loss);
+  Script script({.physics = {.latency = 300ms}, .warm_up = 8s});
+  for (const Rank rank : ranks(0, 2)) script.scale_deadlines(rank, 60s);
+  script.run_until_done(script.transfer(0, 1).send);
+  script.run_for(20s);
+  script.network().path(0, 1).spares_small_writes = true;
+  script.swallow(0, 1, 4s, 1500);
+  script.transfer(0, 1, 4000);
+  script.run_for(6s);
+  script.swallow(0, 1, 4s, 1500);
+  script.run_for(30s);
+  EXPECT_THAT(script.losses(), IsEmpty());
+}
+
+TEST(FalseLoss, NotFromTwoOutagesWithAMomentBetween) {
+  const KnownIssue issue(a_loss);
+  Script script({.physics = {.latency = 10ms}});
+  script.run_until_done(script.transfer(0, 1).send);
+  script.cut_both_ways(0, 1, hiccup);
+  script.transfer(0, 1);
+  script.run_for(hiccup + 30ms);
+  script.cut_both_ways(0, 1, hiccup);
+  script.run_for(30s);
+  EXPECT_THAT(script.losses(), IsEmpty());
+}
+
 TEST(FalseLoss, NotFromACutWithResetsOfARankThatRunsInShortTurns) {
   sweep(0ms, 800ms, 50ms, [](Duration offset) {
     for (const Rank slow : {0, 1}) {
