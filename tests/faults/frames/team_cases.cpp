@@ -1,0 +1,183 @@
+// Small OpenMP programs on two ranks, of which rank 0 has the team. The argument names the case.
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <cstdio>
+#include <cstdlib>
+#include <future>
+#include <landfall/adapters/openmp.hpp>
+#include <landfall/landfall.hpp>
+#include <string>
+#include <vector>
+
+using landfall::block_on;
+using landfall::Callback;
+using landfall::Completion;
+using landfall::Message;
+using landfall::Node;
+using landfall::Tag;
+using landfall::openmp::Finish;
+using landfall::openmp::TeamQueue;
+
+namespace {
+
+const bool is_control = std::atoi(std::getenv("CONTROL")) != 0;
+
+void tell(Node& node, Tag tag) {
+  block_on([&](Callback then) { node.send(1 - node.rank(), tag, {}, std::move(then)); });
+}
+void hear(Node& node, Tag tag) {
+  block_on([&](Callback then) { node.receive(1 - node.rank(), tag, {}, std::move(then)); });
+}
+
+// The only worker computes for a while, and meanwhile the message for `callback` comes.
+void after_a_kernel(TeamQueue& team, Node& node, const auto& callback) {
+  team.run(
+      [&](const Finish& finish) {
+        node.receive(1, 0, {}, [&callback, finish](Completion) { callback(finish); });
+        usleep(is_control ? 200'000 : 2000'000);
+      },
+      2);
+  std::puts("done");
+}
+
+// Each of two tasks needs an input, which comes 4 s after the start.
+void futures(TeamQueue& team, Node& node) {
+  if (node.rank() == 1) {
+    tell(node, 0);
+    sleep(4);
+    for (const Tag tag : {1, 2}) tell(node, tag);
+    return;
+  }
+  static std::array<std::promise<void>, 2> inputs;
+  static std::atomic<int> left = 2;
+  for (int i = 0; i < 2; ++i)
+    node.receive(1, 1 + i, {}, [i](Completion) { inputs[i].set_value(); });
+  after_a_kernel(team, node, [](Finish finish) {
+    for (int i = 0; i < 2; ++i) {
+#pragma omp task firstprivate(i, finish)
+      {
+        inputs[i].get_future().wait();
+        if (--left == 0) finish({});
+      }
+    }
+  });
+}
+
+// The task that begins first searches until a callback stops it. The other waits, with `block_on`,
+// for the peer's verdict on that search.
+void search(TeamQueue& team, Node& node) {
+  if (node.rank() == 1) {
+    tell(node, 0);
+    sleep(4);
+    tell(node, 1);
+    hear(node, 2);
+    return tell(node, 3);
+  }
+  static std::atomic<bool> must_stop = false;
+  static std::atomic<int> begun = 0;
+  static Node* const own = &node;
+  node.receive(1, 1, {}, [](Completion) { must_stop = true; });
+  after_a_kernel(team, node, [](Finish finish) {
+    for (int i = 0; i < 2; ++i) {
+#pragma omp task firstprivate(finish)
+      if (begun++ == 0) {
+        while (!must_stop) usleep(1000);
+        own->send(1, 2, {}, {});
+      } else {
+        hear(*own, 3);
+        finish({});
+      }
+    }
+  });
+}
+
+void work_on(std::byte first, std::atomic<int>* left, Finish finish) {
+#pragma omp task firstprivate(first, left, finish)
+  {
+    usleep(20'000 * std::to_integer<int>(first));
+    if (--*left == 0) finish({});
+  }
+}
+
+// The handler copies one byte of each message for a task. The subscription has room for two.
+void memory(TeamQueue& team, Node& node) {
+  constexpr int count = 200;
+  constexpr std::size_t bytes = 8 << 20;
+  if (node.rank() == 1) {
+    const std::vector<char> tile(bytes, 5);
+    for (int i = 0; i < count; ++i) node.send(0, 1, tile, {});
+    block_on([&](Callback then) { node.drain(std::move(then)); });
+    return;
+  }
+  std::atomic<int> left = count;
+  team.run(
+      [&](const Finish& finish) {
+        const auto by_reference = [&left, finish](const Message& message) {
+          work_on(message.bytes()[0], &left, finish);
+        };
+        landfall::MessageHandler handler = by_reference;
+        if (is_control) handler = [by_reference](Message message) { by_reference(message); };
+        node.subscribe(1, {.bytes = 2 * bytes}, handler);
+      },
+      3);
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  std::printf("peak=%ld\n", usage.ru_maxrss >> 10);
+}
+
+// The only worker waits for a future that a later callback sets.
+void one_future(TeamQueue& team, Node& node) {
+  if (node.rank() == 1) return tell(node, 0);
+  std::promise<void> input;
+  team.run(
+      [&](const Finish& finish) {
+        node.receive(1, 0, {}, [&](Completion) { input.set_value(); });
+        input.get_future().wait();
+        finish({});
+      },
+      2);
+  std::puts("done");
+}
+
+void await_the_summary(Node* node, Finish finish) {
+#pragma omp task firstprivate(node, finish)
+  {
+    hear(*node, 2);
+    finish({});
+  }
+}
+
+// The handler lets a tile's offer lapse, and the sender then falls back on a summary.
+void lapsed_offer(TeamQueue& team, Node& node) {
+  if (node.rank() == 1) {
+    const std::vector<char> tile(8 << 20);
+    block_on([&](Callback then) { node.send(0, 1, tile, std::move(then)); });
+    return tell(node, 2);
+  }
+  team.run(
+      [&](const Finish& finish) {
+        node.on_offer({1, 1}, [&node, finish](landfall::Offer&& offer) {
+          if (is_control) offer.reject();
+          await_the_summary(&node, finish);
+        });
+      },
+      4);
+  std::puts("done");
+}
+
+}  // namespace
+
+int main(int, char** argv) {
+  const std::string name = argv[1];
+  TeamQueue team;
+  Node node = Node::join(landfall::Options::from_environment(), team);
+  std::fputs("started\n", stderr);
+  if (name == "futures") futures(team, node);
+  if (name == "search") search(team, node);
+  if (name == "future") one_future(team, node);
+  if (name == "offer") lapsed_offer(team, node);
+  if (name == "memory") memory(team, node);
+}
