@@ -151,6 +151,13 @@ bool has_a_restarted_script(const fs::path& job_dir, const membership::Log& log)
                              has_not_rejoined);
 }
 
+/// The folder may be away for a while, as when it is swapped.
+std::optional<bool> if_readable(const auto& question) try {
+  return question();
+} catch (const std::exception&) {
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool record_failure(const fs::path& job_dir, Rank task, int status, const std::string& notes) {
@@ -190,12 +197,15 @@ void await_tasks_of_ranks(const fs::path& job_dir) {
     };
     return !ranks.empty() && std::ranges::all_of(ranks, has_ended);
   };
-  while (!have_all_ended()) std::this_thread::sleep_for(1s);
+  while (!if_readable(have_all_ended).value_or(false)) std::this_thread::sleep_for(1s);
   const auto time_to_exit = bootstrap::peer_timeout_from_environment() + 10s;
   for (auto waited = 0s; waited < time_to_exit;) {
     std::this_thread::sleep_for(1s);
-    log.refresh();
-    waited = has_a_restarted_script(job_dir, log) ? 0s : waited + 1s;
+    const std::optional<bool> must_wait = if_readable([&] {
+      log.refresh();
+      return has_a_restarted_script(job_dir, log);
+    });
+    if (must_wait) waited = *must_wait ? 0s : waited + 1s;
   }
 }
 

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of O11. In a named stage, rank 2 is stopped for good, and the others finish without it. While the recipe gives
 # it time to exit, the job folder is away for 2 s, as during a swap. It must still be killed. CONTROL: the folder stays.
-# Known issue: still holds its nodes
 source "$(dirname "$0")/../operator/lib.sh"
 chain graph.csv 3 600
 chmod 755 .  # munged wants every folder above its socket to be open.

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of O11 and running.md#the-exit-status. Rank 1 fails in a view, and its restarted script skips the stage, so the
 # job never makes up for that. A cleaner then empties the job folder. The job must still fail. CONTROL: no cleaner.
-# Known issue: status 0, although rank 1 failed
 source "$(dirname "$0")/../launcher/lib.sh"
 build ../launcher/program
 chmod 755 .  # munged wants every folder above its socket to be open.
@@ -9,7 +8,7 @@ cat >script <<'END'
 #!/bin/sh
 [ -n "$LANDFALL_RESTARTED" ] || LANDFALL_STAGE=solve KIND=view FAILS=1 DELAY_MS=2000 ./program parts || exit
 echo solved
-[ "$SLURM_PROCID" != 0 ] || until [ -e stored ]; do sleep 0.2; done
+[ "$SLURM_PROCID" != 0 ] && [ -z "$BOTH_WAIT" ] || until [ -e stored ]; do sleep 0.2; done
 END
 chmod +x script
 cat >operate <<'END'

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of O11 and running.md#the-exit-status. Rank 1 fails in a view, and its restarted script skips the stage, so the
 # job never makes up for that. The job folder is then swapped for a backup. The job must still fail. CONTROL: the folder stays.
-# Known issue: status 0, although rank 1 failed
 source "$(dirname "$0")/../launcher/lib.sh"
 build ../launcher/program
 chmod 755 .  # munged wants every folder above its socket to be open.
