@@ -15,8 +15,7 @@ namespace landfall {
 
 namespace detail {
 class Core;
-class MessageLoan;
-}  // namespace detail
+}
 namespace protocol {
 struct Operation;
 }
@@ -36,8 +35,6 @@ class LANDFALL_API Message {
   [[nodiscard]] Clock::time_point ready_at() const;
 
  private:
-  friend class detail::MessageLoan;
-
   std::shared_ptr<detail::Core> core_;
   protocol::Operation* operation_;
 };
@@ -88,9 +85,8 @@ struct TagRange {
   Tag last = std::numeric_limits<Tag>::max();
 };
 
-/// Handlers run as jobs, so several workers may be inside one at the same time. A handler may take
-/// its argument by value or by reference.
-using MessageHandler = std::function<void(Message&&)>;
-using OfferHandler = std::function<void(Offer&&)>;
+/// Handlers run as jobs, so several workers may be inside one at the same time.
+using MessageHandler = std::function<void(Message)>;
+using OfferHandler = std::function<void(Offer)>;
 
 }  // namespace landfall

@@ -21,3 +21,5 @@ reference is rejected only after the tasks. The two handler types changed, so pr
 
 **Left.** Under Clang nothing tells when tasks have ended, short of a wait that [hangs other programs](../closures-without-a-wait.md).
 A task that shares an argument or a capture there outlives it: `graphs/clangs_task_loses_what_it_shares`.
+
+**Undone** for messages and offers, since it brought [two regressions](frames-five-regressions.md).

@@ -7,10 +7,8 @@
 #include "node/core.hpp"
 #include "node/exit_turn.hpp"
 #include "node/forwarding.hpp"
-#include "node/handler_call.hpp"
 #include "node/hold.hpp"
 #include "node/inner_posts.hpp"
-#include "node/message_loan.hpp"
 #include "node/unawaited.hpp"
 #include "protocol/base/resumer.hpp"
 #include "wire/checksum.hpp"
@@ -111,9 +109,10 @@ OperationId subscribe(const Channel& channel, TagRange tags, SubscriptionLimits 
                       MessageHandler handler, Callback ended, Extras extras,
                       HandlerOptions options) {
   const bool is_valid = handler && tags.first <= tags.last && limits.messages > 0;
-  auto on_message = [core = Inside::core_of(channel),
-                     handler = std::make_shared<MessageHandler>(std::move(handler))](
-                        Operation& message) { MessageLoan::call(handler, Message(core, message)); };
+  auto on_message = [core = Inside::core_of(channel), handler = std::make_shared<MessageHandler>(
+                                                          std::move(handler))](Operation& message) {
+    CallScope::call(handler, [&] { (*handler)(Message(core, message)); });
+  };
   return post_standing(channel,
                        {.tags = tags,
                         .limits = limits,
@@ -129,8 +128,10 @@ OperationId on_offer(const Channel& channel, TagRange tags, OfferHandler handler
                    handler = std::make_shared<OfferHandler>(std::move(handler))](
                       std::uint64_t id, const protocol::Envelope& envelope) {
     const protocol::Key& key = envelope.key;
-    call_handler(handler, Offer(core, OperationId{id}, key.channel, key.peer, key.tag,
-                                envelope.size, envelope.header));
+    CallScope::call(handler, [&] {
+      (*handler)(Offer(core, OperationId{id}, key.channel, key.peer, key.tag, envelope.size,
+                       envelope.header));
+    });
   };
   return post_standing(channel,
                        {.tags = tags, .at_once = options.at_once, .on_offer = std::move(on_offer)},

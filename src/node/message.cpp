@@ -1,7 +1,5 @@
 #include "landfall/message.hpp"
 
-#include <atomic>
-
 #include "node/core.hpp"
 #include "node/inner_posts.hpp"
 #include "os/elapsed_clock.hpp"
@@ -13,17 +11,13 @@ using protocol::Operation;
 Message::Message(std::shared_ptr<detail::Core> core, Operation& operation)
     : core_(std::move(core)), operation_(&operation) {}
 
-// The stores are atomic since a `MessageLoan` reads that pointer on the engine's thread.
 Message::Message(Message&& other) noexcept
-    : core_(std::move(other.core_)), operation_(other.operation_) {
-  std::atomic_ref(other.operation_).store(nullptr, std::memory_order_release);
-}
+    : core_(std::move(other.core_)), operation_(std::exchange(other.operation_, nullptr)) {}
 
 Message& Message::operator=(Message&& other) noexcept {
   Message taken(std::move(other));
   std::swap(core_, taken.core_);
-  std::atomic_ref(operation_)
-      .store(std::exchange(taken.operation_, operation_), std::memory_order_release);
+  std::swap(operation_, taken.operation_);
   return *this;
 }
 

@@ -269,21 +269,12 @@ void StandingReceives::complete(Operation& receive) {
 
 void StandingReceives::release(Operation& message) {
   const std::shared_ptr<void> account = std::move(message.account);
-  const std::uint64_t size = message.size;
-  message.recycle();
-  if (account) refund(*static_cast<Standing*>(account.get()), size);
-}
-
-void StandingReceives::refund(Operation& message) {
-  if (const std::shared_ptr<void> account = std::move(message.account))
-    refund(*static_cast<Standing*>(account.get()), message.size);
-}
-
-void StandingReceives::refund(Standing& standing, std::uint64_t size) {
-  standing.held_bytes -= size;
+  Standing& standing = *static_cast<Standing*>(account.get());
+  standing.held_bytes -= message.size;
   --standing.held_messages;
   standing.stalled_since = never;
   standing.has_warned = false;
+  message.recycle();
   handle_room(standing);
 }
 

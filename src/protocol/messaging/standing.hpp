@@ -74,8 +74,6 @@ class StandingReceives {
             std::unique_ptr<Head> head);
 
   void release(Operation& message);
-  /// Gives a message's room back before its release.
-  void refund(Operation& message);
   void accept(std::uint64_t offer_id, Operation& receive);
   void reject(std::uint64_t offer_id);
   /// Completes a receive that `take` made.
@@ -100,7 +98,6 @@ class StandingReceives {
   void await_posts(Standing& standing);
   void wake(Standing& standing);
   void handle_room(Standing& standing);
-  void refund(Standing& standing, std::uint64_t size);
   void note_no_room(Standing& standing);
   void warn_if_stalled(Standing& standing);
   void start_feeding();

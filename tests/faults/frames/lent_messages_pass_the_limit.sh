@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # U3: a model-made test of a subscription with room for 16 MiB, whose handler takes each message by
 # reference and leaves a task that does not use it. With CONTROL=1 it takes the message by value.
-# Known issue: with room for 16 MiB, the receiver grew
 source "$(dirname "$0")/../adapters/lib.sh"
 build team_cases -fopenmp
 OMP_MAX_TASK_PRIORITY=1 OMP_WAIT_POLICY=passive job 60 -n 2 -- ./team_cases memory
