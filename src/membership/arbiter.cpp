@@ -177,7 +177,8 @@ std::vector<Arbiter::Gap> Arbiter::gaps(Clock::time_point now) const {
       // the time of any hiccup, but only once for a report.
       const bool may_be_a_hiccup = !is_heard(to, now) && reporter_of(to) != nullptr &&
                                    now - std::min(since, reporters_[to].heard_at) < hiccup;
-      gaps.push_back({from, to, reporter.heard_at - since >= wait && !may_be_a_hiccup});
+      gaps.push_back(
+          {from, to, reporter.heard_at - since >= wait && !may_be_a_hiccup, may_be_a_hiccup});
     }
   }
   return gaps;
@@ -208,7 +209,10 @@ std::optional<Entry> Arbiter::retire_for_gaps(Clock::time_point now) const {
   for (const Gap& gap : open) {
     if (gap.has_lasted && !runs(gap.to, now)) retire(gap.to);
   }
-  for (;;) {
+  // Without the gaps of a process that may come back, the wrong side could seem the larger.
+  const bool may_one_return = std::ranges::any_of(
+      open, [&](const Gap& gap) { return gap.may_be_a_hiccup && !is_retired[gap.to]; });
+  while (!may_one_return) {
     // A gap to a silent process is none of its reporter's fault, even before it has lasted.
     std::erase_if(open, [&](const Gap& gap) {
       return is_retired[gap.from] || is_retired[gap.to] || !runs(gap.to, now);

@@ -73,6 +73,7 @@ class Arbiter {
     Rank from;
     Rank to;
     bool has_lasted;
+    bool may_be_a_hiccup;
   };
 
   struct Vacancy {

@@ -111,7 +111,17 @@ class LogRegistry final : public bootstrap::Registry {
     if (!has_a_keeper_by_itself(options_)) return;
     open_log(joiner);
     on_present_log([this] { log().refresh(); });
-    if (log().jobs().empty() || log().job_of(stage_) != nullptr || log().abort()) return;
+    if (log().jobs().empty() || log().abort()) return;
+    if (const Job* const founded = log().job_of(stage_)) {
+      // The root's deadline came first, and its roster is on its way.
+      const Roster& founders = founded->founders();
+      if (founders.size() != options_.size || founders[joiner.self.rank].life != joiner.self.life)
+        return;
+      for (const Rank rank : overdue) {
+        if (founders[rank].is_vacancy()) joiner.tree.leave_out(rank);
+      }
+      return;
+    }
     const Job& earlier = log().jobs().back();
     leave_out_closed_vacancies(earlier, joiner);
     const auto went_on_without = [&](Rank rank) {

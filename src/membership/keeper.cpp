@@ -56,10 +56,7 @@ Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSet
   for (const bootstrap::Address& address : addresses)
     address_ += (address_.empty() ? "" : ",") + to_string(wire::Endpoint{address, port});
   if (!uses_folder(launch_) || desk_.log().length() > 0) {
-    const bool is_late =
-        folder_ && !is_launchers_ && !bootstrap::PrivateFolder(launch_.job_dir).has(keeper_file);
     begin_service();
-    if (is_late) summon_founders();
   } else if (!is_launchers_) {
     publish_address();  // The job is then founded through this keeper, which makes that sure.
   }
@@ -87,24 +84,6 @@ void Keeper::begin_service() {
   service_ = std::make_unique<Service>(secret, desk_);
   service_->rpc.serve(listener_, std::bind_front(&Keeper::answer, this),
                       std::bind_front(&Keeper::take, this));
-}
-
-/// One that crashed before its pledge might have had a keeper of its own, for all that this knows.
-void Keeper::summon_founders() {
-  if (desk_.log().jobs().empty()) return;
-  const Job& job = desk_.log().jobs().back();
-  if (job.size() == 1) return;
-  for (const wire::Member& holder : job.holders()) {
-    wire::Letter summons = make_fence(job.founders().front(), holder.rank, job.size(), {});
-    summons.greeting.is_retry = static_cast<std::uint8_t>(wire::FenceRequest::summons);
-    service_->rpc.call_member(holder, std::move(summons), bootstrap::call_timeout,
-                              [](const bootstrap::Outcome&) {});
-    awaits_founders_until_ = Clock::now() + bootstrap::call_timeout;
-  }
-}
-
-bool Keeper::awaits_founders() const {
-  return Clock::now() < awaits_founders_until_ && !desk_.is_followed(Clock::now());
 }
 
 /// The notices go first. So if this process dies, its last notice covers all that any rank has.

@@ -46,8 +46,6 @@ class Keeper {
   /// Serves for a few hundredths of a second. Throws if the log or the secret cannot be read, and
   /// may be called again afterwards.
   void take_turn();
-  /// Whether it is the first keeper of a running job, whose founders are about to report to it.
-  [[nodiscard]] bool awaits_founders() const;
   /// Whether the job has gone on with another keeper, and without entries that this one has made.
   /// A new keeper in its place can learn the log from the ranks, unless a folder has those too.
   [[nodiscard]] bool is_obsolete() const { return !folder_ && desk_.is_obsolete(); }
@@ -66,7 +64,6 @@ class Keeper {
   void publish_address();
   [[nodiscard]] bool has_a_secret() const;
   void begin_service();
-  void summon_founders();
   wire::Letter answer(const wire::Greeting& call);
   void take(const bootstrap::Outcome& call);
   void send_notice();
@@ -85,7 +82,6 @@ class Keeper {
   Clock::time_point next_mending_{};
   std::uint64_t aborts_read_ = 0;
   Clock::time_point had_room_at_ = Clock::now();
-  Clock::time_point awaits_founders_until_{};
   bool is_unrivalled_ = false;  ///< The folder names another keeper, which is not there.
   Desk desk_;
   std::optional<Lifelines> lifelines_;

@@ -301,8 +301,8 @@ std::optional<Entry> Mandate::permit(std::optional<Entry> decision, Clock::time_
   return std::nullopt;
 }
 
-/// The founders of a job that began without a keeper may miss its summons. Until they pledge,
-/// their fences alone keep an old process out. But the log may be an early copy. A rank that
+/// The founders of a job that began without a keeper pledge only once they use views, and until
+/// then their fences alone keep an old process out. But the log may be an early copy. A rank that
 /// has had a keeper would soon report that, once calls get through to its host.
 bool Mandate::is_unkept(Clock::time_point now) {
   const auto has_spoken = [this](const wire::Member& holder) {

@@ -185,7 +185,7 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
         });
     core->loop.await_threads();
     if (keeper) relay_to_keeper(*core, *keeper);
-    owes_a_pledge ? core->views.pledge(keeper) : core->views.pledge_when_summoned();
+    if (owes_a_pledge) core->views.pledge(keeper);
     return core;
   } catch (const std::system_error& error) {
     throw Exception(ErrorCode::join_failed,

@@ -99,7 +99,6 @@ enum class FenceRequest : std::uint8_t {
   introduction,  ///< Every rank has acknowledged the sender, which now holds its rank.
   abort,         ///< The job is over. The acceptor exits, with the status in `session`.
   question,      ///< The sender wants only the answer, and ends no process of its own rank.
-  summons,       ///< The same, from a keeper that has come late. The acceptor begins to report.
 };
 
 /// For `bulk`, `is_retry` says in these units how long the last connection was silent.

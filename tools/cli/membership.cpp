@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <cstdio>
-#include <functional>
 #include <memory>
 #include <stdexcept>
 #include <thread>
@@ -27,9 +26,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-void serve_while(membership::Keeper& keeper, const std::function<bool()>& condition) {
+void serve_until_obsolete(membership::Keeper& keeper) {
   // A disk that is full for a while must not leave the job without a keeper for good.
-  for (std::string last_problem; condition();) {
+  for (std::string last_problem; !keeper.is_obsolete();) {
     try {
       keeper.take_turn();
     } catch (const Exception& error) {
@@ -52,10 +51,9 @@ void serve_while(membership::Keeper& keeper, const std::function<bool()>& condit
                                    job_dir, launch::with_shared_copy(job_dir, shared_copy));
     membership::Keeper keeper(launch, storage, settings);
     settings.port = keeper.port();
-    serve_while(keeper, [&] { return keeper.awaits_founders(); });
     if (is_first) fmt::print("LANDFALL_KEEPER={}\n", keeper.address());
     std::fflush(stdout);
-    serve_while(keeper, [&] { return !keeper.is_obsolete(); });
+    serve_until_obsolete(keeper);
     std::fputs("landfall: the job has gone on with another keeper, so this one starts afresh\n",
                stderr);
   }

@@ -34,18 +34,6 @@ void ViewAgent::pledge(const std::optional<wire::Endpoint>& keeper) try {
   return;  // The first request tries again, and has a callback to tell.
 }
 
-void ViewAgent::pledge_when_summoned() {
-  const auto start = [this] {
-    try {
-      const std::scoped_lock lock(mutex_);
-      if (!is_stopped_ && !thread_.joinable()) start_thread();
-    } catch (const std::system_error&) {
-      return;  // As in `pledge`.
-    }
-  };
-  core_.command([start](protocol::Engine& engine) { engine.views().on_summons(start); });
-}
-
 void ViewAgent::note_pledge() {
   const std::scoped_lock lock(mutex_);
   if (!std::exchange(has_tried_to_pledge_, true)) changed_.notify_all();

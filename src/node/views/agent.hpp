@@ -34,8 +34,6 @@ class ViewAgent {
   /// Begins to report, so that the keeper and this process can each see the other end. It waits a
   /// moment for the first answers. A replacement calls `keeper` first.
   void pledge(const std::optional<wire::Endpoint>& keeper);
-  /// The same without the wait, once a keeper that starts later asks for it.
-  void pledge_when_summoned();
   void ask_for_view(Function<void(NextView)> callback);
   void commit(std::uint64_t view, Commit commit, Callback callback);
   /// Fails what is pending, and all later requests, with `closed`.

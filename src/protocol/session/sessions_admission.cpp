@@ -155,8 +155,7 @@ Verdict Sessions::judge_fence(const wire::Greeting& greeting) {
   // A vacancy stands for the keeper or the user here.
   if (request == wire::FenceRequest::abort)
     return sender.is_vacancy() || learn(sender) ? Verdict::accepted : Verdict::replaced;
-  if (request == wire::FenceRequest::summons) views_.summon();
-  if (request == wire::FenceRequest::question || request == wire::FenceRequest::summons)
+  if (request == wire::FenceRequest::question)
     return is_closing() ? Verdict::left : Verdict::accepted;
   if (!sender.is_changed()) return Verdict::wrong_peer;
   // The report comes only after the answer. With this, one call is enough for a lone replacement.

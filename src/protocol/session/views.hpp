@@ -28,12 +28,6 @@ class Views {
   void start(Function<void()> on_change);
   [[nodiscard]] bool are_used() const { return static_cast<bool>(on_change_); }
 
-  /// `handler` is told if a keeper starts after this rank, and wants its pledge.
-  void on_summons(Function<void()> handler) { on_summons_ = std::move(handler); }
-  void summon() {
-    if (on_summons_) on_summons_();
-  }
-
   /// Rejects the processes that the log has ended.
   void follow_log(std::span<const wire::Member> holders);
   /// Whether that has ever been called.
@@ -80,7 +74,6 @@ class Views {
   Sessions& sessions_;
   Messaging& messaging_;
   Function<void()> on_change_;
-  Function<void()> on_summons_;
   std::uint64_t number_ = 0;
   bool is_over_ = true;
   bool has_met_a_keeper_ = false;

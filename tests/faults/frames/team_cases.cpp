@@ -55,6 +55,7 @@ void futures(TeamQueue& team, Node& node) {
   static std::atomic<int> left = 2;
   for (int i = 0; i < 2; ++i)
     node.receive(1, 1 + i, {}, [i](Completion) { inputs[i].set_value(); });
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): its tasks need a copy.
   after_a_kernel(team, node, [](Finish finish) {
     for (int i = 0; i < 2; ++i) {
 #pragma omp task firstprivate(i, finish)
@@ -80,6 +81,7 @@ void search(TeamQueue& team, Node& node) {
   static std::atomic<int> begun = 0;
   static Node* const own = &node;
   node.receive(1, 1, {}, [](Completion) { must_stop = true; });
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): its tasks need a copy.
   after_a_kernel(team, node, [](Finish finish) {
     for (int i = 0; i < 2; ++i) {
 #pragma omp task firstprivate(finish)
@@ -94,6 +96,7 @@ void search(TeamQueue& team, Node& node) {
   });
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): its tasks need a copy.
 void work_on(std::byte first, std::atomic<int>* left, Finish finish) {
 #pragma omp task firstprivate(first, left, finish)
   {
@@ -142,6 +145,7 @@ void one_future(TeamQueue& team, Node& node) {
   std::puts("done");
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): its tasks need a copy.
 void await_the_summary(Node* node, Finish finish) {
 #pragma omp task firstprivate(node, finish)
   {

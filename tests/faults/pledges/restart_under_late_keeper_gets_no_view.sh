@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A model-made test of replacing.md, "any rank can be replaced". The keeper starts after the two ranks. Rank 0 crashes before the first
 # view, and is restarted on its own host through that keeper. Both must get a view. CONTROL=1: it is rank 1 that crashes.
+# Known issue: no view came
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 job = Job(2, folder=True, LANDFALL_PEER_TIMEOUT="2s")

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of replacing.md, "any rank can be replaced". Four ranks use no views. Rank 1 crashes, and then the
 # job's first keeper starts. It is restarted on its host (control: it is not). The restart of rank 1 must join.
-# Known issue: the restart was refused: .* does not hear rank 1
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 job = Job(4, folder=True)

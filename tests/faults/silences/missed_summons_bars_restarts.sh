@@ -2,7 +2,6 @@
 # A model-made test of replacing.md, "any rank can be replaced", and of F7. Four ranks use no views. Their keeper starts
 # late, while rank 3 is cut off for 4 s (control: it is not). Later the keeper is restarted on the same host. Rank 1 then
 # crashes, and its restart must join. KEEP=1: the keeper is not restarted.
-# Known issue: the restart was refused, .* does not hear rank 3
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 job = Job(4, folder=True)

@@ -2,7 +2,6 @@
 # V6, F7, K1: a model-made test. Three hosts save in memory. Rank 0 is cut off from the other two, and all reach the
 # keeper. Rank 1 is paused for 4.5 s while the loss is reported (control: it is not). Ranks 1 and 2 must go on.
 # RANKS=5: two hosts are cut off from three, of which one is paused.
-# Known issue: went on with ranks \[0.* restore gave bad_checkpoint
 source "$(dirname "$0")/../leads/lib.sh"
 build ../ledgers/rank
 scenario <<'END'

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of replacing.md, "any rank can be replaced". Two ranks use no views, and rank 0 is replaced through
 # the folder (control: it is not). A keeper then starts, and is restarted. Rank 0 crashes, and its restart must join.
-# Known issue: the restart was refused: .* does not hear rank 0
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 job = Job(2, folder=True)

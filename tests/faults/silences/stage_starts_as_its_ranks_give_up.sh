@@ -2,8 +2,6 @@
 # A model-made test of joining.md, "the next stage waits `join_timeout` for it, and then starts without it". Stage one goes
 # on without rank 1 (VICTIM) of 16 (RANKS). The others begin stage two together, as the ranks of a script do, and must all join it.
 # CONTROL=1: they begin it 0.2 s apart. HOSTS=1: there is no folder.
-# Known issue: gave up, and [1-9][0-9]* joined: join_failed
-# Rare: a rank must read the log just after the root has founded the stage
 source "$(dirname "$0")/../keeper/lib.sh"
 scenario <<'END'
 job = Job(int(os.environ.get("RANKS", "16")), folder=not os.environ.get("HOSTS"), LANDFALL_STAGE="1")
