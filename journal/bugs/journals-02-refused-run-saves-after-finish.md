@@ -35,3 +35,5 @@ the other, a second run saves and finishes during the wait. The runs share only 
 nothing, so the winner has nothing of the twin's to remove. If `finish` leaves no entry, the twin reads the same
 entries in both cases, yet its save must succeed in the first and fail in the second. The folder's times cannot
 decide, since the user's own files change them too. So a fix must let `finish` leave something, or `restore` write.
+
+A twin that is refused in the middle of a save has [a fix of its own](silences-02-twin-refused-in-a-save.md).
