@@ -1,5 +1,6 @@
 // A rank that reaches its limit on the address space, as under `ulimit -v`.
 
+#include <malloc.h>
 #include <sys/resource.h>
 
 #include <cstdlib>
@@ -17,21 +18,19 @@ class AddressSpace : public testing::Test {
  protected:
   void SetUp() override {
     if (sanitized) GTEST_SKIP() << "a sanitizer ends the process when an allocation fails";
+    // Otherwise each thread maps 64 MiB for itself when it starts, before the limit is set or after
+    // it, and the limit says little about what can still be allocated.
+    ASSERT_EQ(mallopt(M_ARENA_MAX, 1), 1);  // NOLINT(concurrency-mt-unsafe): no thread has started
   }
 
   static void set_limit(rlim_t bytes) {
     const rlimit limit{bytes, RLIM_INFINITY};
     EXPECT_EQ(setrlimit(RLIMIT_AS, &limit), 0);
   }
-  static std::size_t bytes_in_use() {
+  static void allow_only(std::size_t more_bytes) {
     std::size_t pages = 0;
     std::ifstream("/proc/self/statm") >> pages;
-    return pages * getpagesize();
-  }
-  /// A thread that is still starting maps 64 MiB, which would leave the limit far below the use.
-  static void allow_only(std::size_t more_bytes) {
-    for (std::size_t allowed = 0, used = bytes_in_use(); used > allowed; used = bytes_in_use())
-      set_limit((allowed = used) + more_bytes);
+    set_limit(pages * getpagesize() + more_bytes);
   }
 };
 
@@ -43,8 +42,13 @@ TEST_F(AddressSpace, ThatEarlyArrivalsUseUpEndsTheirSessionAndNamesTheCause) {
   job.start([&](Node& node) {
     const Rank peer = 1 - node.rank();
     const auto pending = receive(node, peer, never_sent, 0);
-    if (node.rank() == 0) allow_only(0);
-    job.meet("limited", 2);
+    if (node.rank() == 0) {
+      // That is too little even if the messages are only announced, as those of a stream can be.
+      allow_only(12 * mib);
+      job.mark("limited");
+    } else {
+      job.await("limited");
+    }
     const Bytes record = pattern(size);
     for (int i = 0; node.rank() == 1 && i < count; ++i) node.send(0, tag, record, {});
     const Completion& done = pending.wait();
