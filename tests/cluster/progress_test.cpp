@@ -154,8 +154,11 @@ TEST(SlowLink, ServesTheUrgentTileFirstAndLosesNoSenderThatWaits) {
     const auto options_for = [](Rank sender) {
       return PostOptions{.priority = sender == 1 ? 1 : 0};
     };
+    // Under a sanitizer the large tile takes seconds to fill, in which the small ones would arrive.
+    Bytes tile = pattern(size_from(node.rank()));
+    job.meet("filled", ranks);
     if (const Rank me = node.rank(); me != 0) {
-      EXPECT_THAT(send(node, 0, tag, pattern(size_from(me)), options_for(me)).wait(), Succeeded());
+      EXPECT_THAT(send(node, 0, tag, std::move(tile), options_for(me)).wait(), Succeeded());
       return;
     }
     std::vector<Transfer> tiles;

@@ -22,7 +22,8 @@ using testing::ThrowsMessage;
 constexpr const char* three_hosts = "198.18.0.1\n198.18.0.2\n198.18.0.3\n";
 
 /// Each answer then hands the core straight to the caller, whose next call is always waiting.
-TEST(Keeper, TakesOffersFromACallerThatAlwaysWinsItsCore) {
+/// This keeper gives way to every other test's threads too, so the test runs alone.
+TEST(SerialKeeper, TakesOffersFromACallerThatAlwaysWinsItsCore) {
   const TemporaryFolder folder;
   Options launch{.secret_file = folder.path() / "key", .job_id = "id", .interface = "lo"};
   std::ofstream(launch.secret_file) << "a secret that is long enough";

@@ -20,6 +20,8 @@ using Place = ProcessGroup::Place;
 /// Ranks wait up to 25 s for their operations to complete, and then have 10 s to close.
 constexpr Micros shutdown_timeout_us = 40 * second;
 
+constexpr std::chrono::milliseconds tick{5};
+
 /// Whether a new process starts while the old one is stopped, which then wakes up beside it.
 enum class Replacement : std::uint8_t { none, sometimes, at_once };
 
@@ -35,12 +37,11 @@ class FaultInjector {
         all_(everyone(ranks)),
         quiet_links_(quiet_links(ranks)),
         until_us_(load.until_us),
-        folder_(folder) {
-    for (const Rank rank : ranks_in(all_)) release_when_joined(rank);
-  }
+        folder_(folder) {}
 
   std::vector<std::string> run() {
     Micros next_us = now_us() + second;
+    await_start();
     while (now_us() < until_us_ ||
            (!timers_.empty() && now_us() < until_us_ + shutdown_timeout_us)) {
       if (now_us() >= next_us && fault_mix_ != FaultMix::none) {
@@ -48,7 +49,7 @@ class FaultInjector {
         next_us = now_us() + random_.between(0, 2 * second);
       }
       timers_.run_due();
-      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+      std::this_thread::sleep_for(tick);
     }
     write_faults(faults_file(folder_), {faults_.begin(), faults_.end()});
     return processes_.wait_for_all(until_us_ + shutdown_timeout_us);
@@ -56,6 +57,21 @@ class FaultInjector {
 
  private:
   [[nodiscard]] Micros time_left_us() const { return until_us_ - now_us() - second; }
+
+  /// A draw that found the ranks still joining would be spent, and the seed would give other
+  /// faults.
+  void await_start() {
+    for (const Rank rank : ranks_in(all_)) {
+      while (!has_joined_or_ended(rank) && now_us() < until_us_) std::this_thread::sleep_for(tick);
+    }
+    for (const Rank rank : ranks_in(all_)) release_when_joined(rank);
+    timers_.run_due();
+  }
+
+  [[nodiscard]] bool has_joined_or_ended(Rank rank) {
+    return processes_.has_reached(rank, Happening::joined) ||
+           processes_.has_ended(processes_.host_of(rank));
+  }
 
   void inject() {
     if (fault_mix_ == FaultMix::links) return kill_a_link();
@@ -318,16 +334,12 @@ class FaultInjector {
 
   void release_when_joined(Rank rank) {
     busy_ |= only(rank);
-    when(
-        [this, rank] {
-          return processes_.has_reached(rank, Happening::joined) ||
-                 processes_.has_ended(processes_.host_of(rank));
-        },
-        [this, rank] {
-          if (fault_mix_ == FaultMix::connections && processes_.has_restarted(rank))
-            return harm_while_readmitted(rank);
-          release(only(rank));
-        });
+    when([this, rank] { return has_joined_or_ended(rank); },
+         [this, rank] {
+           if (fault_mix_ == FaultMix::connections && processes_.has_restarted(rank))
+             return harm_while_readmitted(rank);
+           release(only(rank));
+         });
   }
 
   void release(RankSet ranks) {

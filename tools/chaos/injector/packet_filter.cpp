@@ -45,14 +45,6 @@ void PacketFilter::reject() {
 }
 
 void PacketFilter::sever(Random& random) {
-  const std::vector<Connection> connections = some_connections(random);
-  std::vector<std::string> names;
-  names.reserve(connections.size());
-  for (const auto& [own_port, address, port] : connections)
-    names.push_back(fmt::format("{} . {} . {}", address, port, own_port));
-  const std::string elements =
-      names.empty() ? "" : fmt::format("elements = {{ {} }};", fmt::join(names, ", "));
-
   struct Form {
     const char* name;
     bool drops_input;
@@ -65,6 +57,15 @@ void PacketFilter::sever(Random& random) {
                                        {"dropped on the way out", false, true, false},
                                        {"reset", false, false, true},
                                        {"half open", false, true, true}});
+  // Drawn after the form, since the number of draws depends on how many connections are open.
+  const std::vector<Connection> connections = some_connections(random);
+  std::vector<std::string> names;
+  names.reserve(connections.size());
+  for (const auto& [own_port, address, port] : connections)
+    names.push_back(fmt::format("{} . {} . {}", address, port, own_port));
+  const std::string elements =
+      names.empty() ? "" : fmt::format("elements = {{ {} }};", fmt::join(names, ", "));
+
   description_ = fmt::format("{} connections are {}", connections.size(), form.name);
   install({.sets = fmt::format("set chosen {{ {}; {} }}", connection_type, elements),
            .input = form.drops_input ? fmt::format("{} @chosen {}", arriving, drop) : "",
