@@ -57,9 +57,10 @@ struct Link : Connection {
   Time lane_held_since = never;   ///< By a posting thread that should have left it.
   Time flowing_since = never;     ///< One frame has been coming since, with no stall.
   Time heard_at{};
-  std::int32_t held_up_ms = 0;  ///< For the next frame about the connection.
-  Duration first_round_trip{};  ///< In its handshake, with both ends' waits for a core.
-  Duration path_round_trip{};   ///< The same as TCP measured it, without them.
+  std::uint64_t acknowledged_bytes = 0;  ///< By TCP, at the last tick that looked.
+  std::int32_t held_up_ms = 0;           ///< For the next frame about the connection.
+  Duration first_round_trip{};           ///< In its handshake, with both ends' waits for a core.
+  Duration path_round_trip{};            ///< The same as TCP measured it, without them.
   // What the peer has said of this end's stream, in acknowledgements or by relay.
   std::uint64_t partial_bytes = 0;  ///< Of the frame that is under way.
   Time partial_since = never;

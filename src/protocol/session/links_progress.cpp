@@ -19,6 +19,17 @@ Duration time_held(Time& since, bool holds, Time now) {
   return holds ? now - since : Duration::zero();
 }
 
+/// The peer's TCP may send no more until its last bytes are acknowledged, and that waits in the
+/// same queue as this end's frames. For so long, only TCP shows the flow. After that it shows
+/// nothing, since a stopped process's kernel acknowledges too.
+bool flows_unanswered(Link& link, Time now) {
+  // TCP's average lags behind a queue that is growing.
+  if (link.waiting_since == never || now - link.heard_at > 2 * link.socket().queueing_delay())
+    return false;
+  const std::uint64_t bytes = link.socket().acknowledged_bytes();
+  return std::exchange(link.acknowledged_bytes, bytes) != bytes;
+}
+
 }  // namespace
 
 void Links::break_link(Peer& peer, const std::string& why) {
@@ -84,10 +95,10 @@ void Links::acknowledge_in_time(Peer& peer) {
 /// A peer that acknowledges frames is alive, however slowly the heartbeats travel.
 void Links::report_signs_of_life(Peer& peer) {
   Link& link = *peer.link;
-  if (std::exchange(link.got_bytes, false)) {
-    link.heard_at = context_.now();
+  const bool got_bytes = std::exchange(link.got_bytes, false);
+  if (got_bytes) link.heard_at = context_.now();
+  if (got_bytes || flows_unanswered(link, context_.now()))
     signs_.note(peer, Health::Sign::Kind::progress, context_.wall_time());
-  }
   const bool is_marked = link.marked_at != never && peer.stream.sent > link.marked_frame;
   if (!link.synced || (is_marked && peer.stream.acknowledged <= link.marked_frame)) return;
   if (is_marked) signs_.note(peer, Health::Sign::Kind::round_trip, link.marked_at);

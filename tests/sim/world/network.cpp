@@ -35,6 +35,7 @@ class Descriptor final : public protocol::Socket {
   void abort() override { tcp_.reset_on_close(); }
   [[nodiscard]] bool is_connected() const override { return tcp_.is_connected(); }
   [[nodiscard]] protocol::Duration round_trip() const override { return tcp_.round_trip(); }
+  [[nodiscard]] protocol::Duration queueing_delay() const override { return tcp_.queueing_delay(); }
   [[nodiscard]] std::uint64_t acknowledged_bytes() const override {
     return tcp_.acknowledged_bytes();
   }

@@ -29,6 +29,13 @@ struct Path {
   int writes_to_mishap = 0;
   unsigned copies = 1;
   Time open_at = never;  ///< When it passes packets, once one has been sent. See `set_up_time`.
+  /// Unless it is 0, all that goes this way waits in one queue, which empties at this rate.
+  std::uint64_t queue_bytes_per_second = 0;
+  Time queue_empty_at{};
+
+  [[nodiscard]] Duration queue_at(Time now) const {
+    return std::max(queue_empty_at - now, Duration{});
+  }
 };
 
 /// What stands between one rank's processes and the network.

@@ -35,7 +35,9 @@ void Tcp::connect(const wire::Endpoint& endpoint) {
         listener != nullptr ? *listener : network_.add_station(rank_at(endpoint), "nobody"),
         endpoint);
   }
-  world_.after(travel_time(station_.rank) + travel_time(rank_at(endpoint)),
+  const Duration queues = network_.path(station_.rank, rank_at(endpoint)).queue_at(world_.now()) +
+                          network_.path(rank_at(endpoint), station_.rank).queue_at(world_.now());
+  world_.after(queues + travel_time(station_.rank) + travel_time(rank_at(endpoint)),
                [this, endpoint] { try_to_connect(endpoint, first_redial); });
 }
 
@@ -143,8 +145,10 @@ Moved Tcp::write(std::span<const iovec> from) {
   if (harm_.kind != Harm::Kind::none && !is_harmed_ && end > harm_.spared_bytes) begin_harm();
   if (error_ != 0) return {.bytes = end - start};
   // A slow link shows its progress, in packets of at most 50 ms.
+  const std::uint64_t queue_rate = path().queue_bytes_per_second;
+  const std::uint64_t rate = queue_rate > 0 ? queue_rate : world_.physics.bytes_per_second;
   for (std::size_t left = written_.size() - start; left > 0;) {
-    const std::size_t bytes = std::min(left, world_.physics.bytes_per_second / 20);
+    const std::size_t bytes = std::min(left, rate / 20);
     send({Packet::Kind::data, bytes});
     left -= bytes;
   }
@@ -256,13 +260,28 @@ void Tcp::send(Packet packet) {
   packet.is_bulk = is_bulk_;
   packet.is_harmed = is_harmed_;
   const bool is_late = suffers(Harm::Kind::delay) && packets_.size() < 2;
-  const Duration delay = is_late ? harm_.delay : Duration{};
+  packet.queued_for = wait_in_queues(packet.bytes);
+  const Duration delay = packet.queued_for + (is_late ? harm_.delay : Duration{});
   packet.due = std::max(free_at, world_.now() + delay + travel_time(station_.rank)) +
                Duration(1s) * packet.bytes / world_.physics.bytes_per_second;
   if (packets_arrived_ == packets_.size()) {
     world_.at(packet.due, [this] { transmit(first_retransmission); });
   }
   packets_.push_back(packet);
+}
+
+/// A queue that builds up the other way makes TCP time out. It then sends one burst at a time, and
+/// waits for its acknowledgement to pass that queue.
+Duration Tcp::wait_in_queues(std::size_t bytes) {
+  const Time now = world_.now();
+  if (now > burst_at_) {
+    burst_at_ = std::max(now, burst_acknowledged_at_);
+    burst_acknowledged_at_ = burst_at_ + far_->path().queue_at(now);
+  }
+  Path& out = path();
+  if (out.queue_bytes_per_second == 0) return burst_at_ - now;
+  out.queue_empty_at = now + out.queue_at(now) + Duration(1s) * bytes / out.queue_bytes_per_second;
+  return out.queue_at(now);
 }
 
 void Tcp::transmit(Duration backoff) {
@@ -279,6 +298,7 @@ void Tcp::transmit(Duration backoff) {
   if (packets_arrived_ < packets_.size()) {
     world_.at(packets_[packets_arrived_].due, [this] { transmit(first_retransmission); });
   }
+  queueing_delay_ = packet.queued_for;
   far_->receive(packet);
 }
 

@@ -34,6 +34,7 @@ class Tcp {
   [[nodiscard]] Station& station() const { return station_; }
   [[nodiscard]] bool is_connected() const { return far_ != nullptr && error_ == 0 && !closed_; }
   [[nodiscard]] protocol::Duration round_trip() const;
+  [[nodiscard]] protocol::Duration queueing_delay() const { return queueing_delay_; }
   std::uint64_t acknowledged_bytes();
   [[nodiscard]] bool was_break_unprovoked() const {
     return far_ == nullptr || far_->taken_bytes_ >= written_.size();
@@ -48,6 +49,7 @@ class Tcp {
     Kind kind;
     std::size_t bytes = 0;
     Time due{};
+    Duration queued_for{};
     bool is_bulk = false;  ///< Sent by a mover, and so not part of the handshake.
     bool is_harmed = false;
   };
@@ -72,6 +74,7 @@ class Tcp {
   void damage(std::size_t first_new_byte);
   void mishandle(std::size_t first_new_byte);
   void send(Packet packet);
+  Duration wait_in_queues(std::size_t bytes);
   void transmit(Duration backoff);
   void receive(const Packet& packet);
   void fail(int error);
@@ -93,6 +96,9 @@ class Tcp {
   std::size_t arrived_bytes_ = 0;
   std::size_t taken_bytes_ = 0;  ///< The same, with those that a reset has discarded.
   std::size_t read_bytes_ = 0;
+  Duration queueing_delay_{};  ///< Of the last packet that arrived.
+  Time burst_at_{};
+  Time burst_acknowledged_at_{};
   Harm harm_;
   bool is_harmed_ = false;
   bool is_swallowed_ = false;
