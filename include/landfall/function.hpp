@@ -32,6 +32,10 @@ template <typename Signature>
 inline constexpr bool is_nullable<std::move_only_function<Signature>> = true;
 #endif
 
+/// Whether later operations may have to wait until an argument of this type has been destroyed.
+template <typename T>
+inline constexpr bool holds_up_others = false;
+
 /// A callable that runs none of the program's code, and only ends the sleep of that thread. With an
 /// empty `sleeper` it is like any other.
 template <typename F>
@@ -145,7 +149,8 @@ class Function<void(Args...)> {
     methods_ = &methods_of<F>;
   }
 
-  /// A closure that takes its arguments by reference shares those with its tasks too.
+  /// A closure that takes its arguments by reference shares those with its tasks too. But one that
+  /// holds up other operations must end with the call, since the tasks may wait for those.
   struct Call {
     explicit Call(std::shared_ptr<Function> callee, Args&&... args)
         : function(std::move(callee)), arguments(std::forward<Args>(args)...) {}
@@ -158,7 +163,7 @@ class Function<void(Args...)> {
     }
 
     std::shared_ptr<Function> function;
-    std::tuple<Args...> arguments;
+    std::tuple<std::conditional_t<detail::holds_up_others<Args>, Args&&, Args>...> arguments;
   };
 
   [[gnu::noinline]] void share(bool has_captures) {

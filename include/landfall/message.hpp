@@ -79,6 +79,13 @@ class LANDFALL_API Offer {
   std::uint32_t header_;
 };
 
+namespace detail {
+template <>
+inline constexpr bool holds_up_others<Message> = true;
+template <>
+inline constexpr bool holds_up_others<Offer> = true;
+}  // namespace detail
+
 /// Both ends are included.
 struct TagRange {
   Tag first = 0;

@@ -1,6 +1,7 @@
 // A model-made test of OpenMP tasks that share what their callback or handler takes by reference.
 // Each case should end with the sum of the tags 1 to 8.
 #include <landfall/adapters/openmp.hpp>
+#include <landfall/store.hpp>
 
 #include "../core/common.hpp"
 
@@ -58,6 +59,19 @@ void take_offer(Offer&& offer) {
   }
 }
 
+void take_block(const Completion& /*done*/, const Pinned& block) {
+#pragma omp task default(shared) if (!is_control())
+  sum += block.as<Tag>().front();
+  count_a_call();
+}
+
+void get_blocks(const Store& store) {
+  for (const Tag& tag : tags) {
+    store.publish(tag, std::span(&tag, 1), {});
+    store.get(0, tag, take_block);
+  }
+}
+
 /// A callback without captures calls one that has some, and destroys it.
 void relay(Completion done) {
   Callback inner([tag = std::make_shared<Tag>(done.tag)](const Completion&) {
@@ -74,12 +88,15 @@ void post(const Node& node, std::string_view name) {
   if (name == "moved") node.subscribe_range(range, {.messages = 1}, move_message);
   if (name == "offer") node.on_offer(range, take_offer);
   static std::array<std::array<Tag, 1>, tags.size() + 1> inbox;
+  static std::atomic<std::size_t> sent = 0;
   for (const Tag& tag : tags) {
     if (name == "function") node.receive(0, tag, inbox[tag], add_tag);
     if (name == "lambda") node.receive(0, tag, inbox[tag], [](auto&& done) { add_tag(done); });
     if (name == "relay") node.receive(0, tag, inbox[tag], relay);
-    node.send(0, tag, std::span(&tag, 1), [](const Completion&) {});
+    node.send(0, tag, std::span(&tag, 1), [](const Completion&) { ++sent; }, {.at_once = true});
   }
+  // The only worker then runs all callbacks before any task, so no argument survives by chance.
+  if (name == "function" || name == "lambda") await(20, [] { return sent == tags.size(); });
 }
 
 /// Rank 1 leaves. The task looks at the event again after a later callback.
@@ -111,9 +128,11 @@ int main(int /*count*/, char** arguments) {
     block_on([&](Callback then) { node.receive(0, 1, {}, std::move(then)); });
     return 0;
   }
+  std::optional<Store> store;
   const auto start = [&](const openmp::Finish& finish) {
     end_the_run = finish;
     say("%s", "started");
+    if (name == "pinned") return get_blocks(store.emplace(node.channel(1)));
     name == "event" ? hear_a_leave(node) : post(node, name);
   };
   team.run(start, name == "room" || name == "moved" ? 12 : 2);
