@@ -43,7 +43,8 @@ What helped was better knowledge of progress, in [three](bugs/verdict-01-acknowl
 - **Errors under a small CPU quota.** The threads that judge wait for the quota too. [Two cures](last-late-errors.md#a-tenth-of-a-core) have failed, and for
   any margin some quota is too small. On cores that also ran the simulator, an error took 20.5 s with a tenth of a core, and 10.1 s with half.
 - **A buffer in a page fault.** A completion promises that the buffer is not touched again, and the kernel finishes its copy when the page comes.
-  Failing in time would break that. StarPU's late failure of a handle that is not ready has no such reason.
+  Failing in time would break that. StarPU's late failure of a handle that is not ready has
+  [a similar reason](bugs/R45-late-starpu-handle.md).
 - **Small messages behind a large one at a subscription.** A message as large as the limit fits only when nothing else is held. If small ones may always
   pass, it never arrives. If it is let in regardless, the limit is broken. So they must wait for as long as the program holds the room.
 

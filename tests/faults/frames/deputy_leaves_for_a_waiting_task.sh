@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A4: a model-made test of a callback that comes while the only worker computes for 2 s. It leaves a
+# A4: a model-made test of a callback that is overdue, since the only worker computes. It leaves a
 # task that a later callback stops, and one that calls block_on. With CONTROL=1 the worker takes 0.2 s.
 # With CASE=futures both tasks wait for futures.
 # Known issue: the later callback never ran

@@ -32,22 +32,33 @@ void hear(Node& node, Tag tag) {
   block_on([&](Callback then) { node.receive(1 - node.rank(), tag, {}, std::move(then)); });
 }
 
-// The only worker computes for a while, and meanwhile the message for `callback` comes.
+// The only worker computes until thread 0 has taken `callback`, which is then overdue.
 void after_a_kernel(TeamQueue& team, Node& node, const auto& callback) {
+  std::promise<void> has_begun;
   team.run(
       [&](const Finish& finish) {
-        node.receive(1, 0, {}, [&callback, finish](Completion) { callback(finish); });
-        usleep(is_control ? 200'000 : 2000'000);
+        node.receive(1, 0, {}, [&, finish](Completion) {
+          has_begun.set_value();
+          node.send(1, 9, {}, {});
+          callback(finish);
+        });
+        has_begun.get_future().wait_for(std::chrono::milliseconds(is_control ? 200 : 8000));
       },
       2);
   std::puts("done");
 }
 
-// Each of two tasks needs an input, which comes 4 s after the start.
+// On rank 1. It returns 4 s after that callback has begun.
+void start_the_callback(Node& node) {
+  tell(node, 0);
+  hear(node, 9);
+  sleep(4);
+}
+
+// Each of two tasks needs an input, which comes late.
 void futures(TeamQueue& team, Node& node) {
   if (node.rank() == 1) {
-    tell(node, 0);
-    sleep(4);
+    start_the_callback(node);
     for (const Tag tag : {1, 2}) tell(node, tag);
     return;
   }
@@ -71,8 +82,7 @@ void futures(TeamQueue& team, Node& node) {
 // for the peer's verdict on that search.
 void search(TeamQueue& team, Node& node) {
   if (node.rank() == 1) {
-    tell(node, 0);
-    sleep(4);
+    start_the_callback(node);
     tell(node, 1);
     hear(node, 2);
     return tell(node, 3);

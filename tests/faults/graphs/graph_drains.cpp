@@ -85,6 +85,11 @@ void drain_before_a_failure(const Node& node, std::string_view call) {
     if (call == "send") channel.send(0, tag, block, onetbb::put_into(gateway));
     if (call == "copy") std::ignore = channel.send_copy(0, tag, block, onetbb::put_into(gateway));
     if (call == "barrier") ranks.barrier(onetbb::put_into(gateway));
+    if (call == "wrapped") {
+      channel.send(0, tag, block, [put = onetbb::put_into(gateway)](Completion done) mutable {
+        put(std::move(done));
+      });
+    }
   });
   is_control() ? sends.try_put({0, 1, block}) : plain.try_put(1);
   const Completion drained = block_on([&](Callback then) {
