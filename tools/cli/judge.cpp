@@ -16,6 +16,7 @@ void add_judge_command(CLI::App& app) {
     std::string notes;
     std::string step;
     bool has_seen_all = false;
+    pid_t shell = 0;
   };
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& judge = *app.add_subcommand("judge", "What the Slurm recipe asks")->group("");
@@ -31,9 +32,15 @@ void add_judge_command(CLI::App& app) {
   failure->add_option("STATUS", arguments->status)->required();
   failure->add_option("NOTES", arguments->notes);
   failure->callback([arguments] {
-    const auto& [job_dir, task, status, notes, step, has_seen_all] = *arguments;
+    const auto& [job_dir, task, status, notes, step, has_seen_all, shell] = *arguments;
     exit_with(launch::record_failure(job_dir, task, status, notes) ? 0 : 3);
   });
+
+  CLI::App* const stops = add("stops", "Report while a restarted task is stopped");
+  stops->add_option("TASK", arguments->task)->required();
+  stops->add_option("SHELL", arguments->shell)->required();
+  stops->callback(
+      [arguments] { launch::report_stops(arguments->job_dir, arguments->task, arguments->shell); });
 
   CLI::App* const job = add("job", "Exit with the job's status, given that of the step");
   job->add_option("STATUS", arguments->status)->required();

@@ -51,6 +51,8 @@ std::chrono::milliseconds longest_peer_timeout_in(const Json& reports) {
   return longest > 0ms ? longest : bootstrap::peer_timeout_from_environment();
 }
 
+std::filesystem::path folder_of(pid_t process) { return "/proc/" + std::to_string(process); }
+
 bool has_a_node(const std::filesystem::path& process) {
   std::error_code error;
   for (std::filesystem::directory_iterator thread(process / "task", error), end; thread != end;
@@ -79,10 +81,48 @@ bool is_proc_ours() {
   return std::filesystem::read_symlink("/proc/self", error) == std::to_string(::getpid());
 }
 
+std::vector<pid_t> children_of(pid_t process) {
+  std::vector<pid_t> children;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(folder_of(process) / "task", error), end;
+       thread != end; thread.increment(error)) {
+    std::ifstream list(thread->path() / "children");
+    for (pid_t child = 0; list >> child;) children.push_back(child);
+  }
+  return children;
+}
+
+/// Whether it is stopped, or only waits for children that are.
+bool is_stuck(pid_t process) {  // NOLINT(misc-no-recursion): processes form a tree
+  if (Stat(folder_of(process)).state == 'T') return true;
+  if (contents_of(folder_of(process) / "wchan") != "do_wait") return false;
+  const std::vector<pid_t> children = children_of(process);
+  return !children.empty() && std::ranges::all_of(children, is_stuck);
+}
+
 }  // namespace
 
+bool is_held_by_a_stop(pid_t shell, pid_t joined) {
+  if (!is_proc_ours()) return false;
+  std::vector<pid_t> left = children_of(shell);
+  const auto is_unreaped = [](pid_t child) { return Stat(folder_of(child)).state == 'Z'; };
+  if (std::ranges::any_of(left, is_stuck) ||
+      (Stat(folder_of(shell)).state == 'T' && std::ranges::any_of(left, is_unreaped)))
+    return true;
+  while (!left.empty()) {
+    const pid_t process = left.back();
+    left.pop_back();
+    // A script that works may keep some other child stopped.
+    if (Stat(folder_of(process)).state == 'T' &&
+        (process == joined || has_a_node(folder_of(process))))
+      return true;
+    std::ranges::copy(children_of(process), std::back_inserter(left));
+  }
+  return false;
+}
+
 bool is_stopped_below(pid_t ancestor, pid_t process) {
-  const auto stat_of = [](pid_t id) { return Stat("/proc/" + std::to_string(id)); };
+  const auto stat_of = [](pid_t id) { return Stat(folder_of(id)); };
   if (!is_proc_ours() || stat_of(process).state != 'T') return false;
   while (process != 0 && process != ancestor) process = stat_of(process).parent;
   return process == ancestor;

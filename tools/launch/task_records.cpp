@@ -1,10 +1,14 @@
 #include "launch/task_records.hpp"
 
 #include <fmt/format.h>
+#include <sys/prctl.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <fstream>
 #include <map>
+#include <set>
 #include <thread>
 #include <utility>
 
@@ -12,6 +16,8 @@
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/environment.hpp"
 #include "bootstrap/text.hpp"
+#include "launch/surveyor.hpp"
+#include "launch/system.hpp"
 #include "membership/log.hpp"
 #include "membership/spare.hpp"
 
@@ -22,23 +28,27 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr std::string_view failed_prefix = "failed-";
+constexpr std::string_view stopped_prefix = "stopped-";
 
-std::vector<Ending> recorded_failures(const fs::path& job_dir, bool only_of_running_tasks = false) {
+std::vector<Ending> failures_in(const fs::path& record) {
+  std::vector<Ending> failures;
+  std::ifstream file(record);
+  Ending ending{.remedy = Ending::Remedy::restarted};
+  std::size_t stages = 0;
+  while (file >> ending.rank >> ending.exit.code >> ending.notes.sum >> stages >>
+         ending.generation) {
+    ending.stage = stages > 0 ? std::optional(stages - 1) : std::nullopt;
+    failures.push_back(ending);
+  }
+  if (!file.eof()) throw std::runtime_error("cannot read " + record.string());
+  return failures;
+}
+
+std::vector<Ending> recorded_failures(const fs::path& job_dir) {
   std::vector<Ending> failures;
   for (const fs::directory_entry& entry : fs::directory_iterator(job_dir)) {
-    const std::string name = entry.path().filename();
-    if (!name.starts_with(failed_prefix)) continue;
-    if (only_of_running_tasks && exists(job_dir / ("over-" + name.substr(failed_prefix.size()))))
-      continue;
-    std::ifstream file(entry.path());
-    Ending ending{.remedy = Ending::Remedy::restarted};
-    std::size_t stages = 0;
-    while (file >> ending.rank >> ending.exit.code >> ending.notes.sum >> stages >>
-           ending.generation) {
-      ending.stage = stages > 0 ? std::optional(stages - 1) : std::nullopt;
-      failures.push_back(ending);
-    }
-    if (!file.eof()) throw std::runtime_error("cannot read " + entry.path().string());
+    if (entry.path().filename().string().starts_with(failed_prefix))
+      std::ranges::copy(failures_in(entry.path()), std::back_inserter(failures));
   }
   return failures;
 }
@@ -57,11 +67,12 @@ void add_line(const fs::path& job_dir, const std::string& name, const std::strin
 }
 
 /// A spare's rank is not the number of its task, and another spare may have the rank by now.
-void locate_by_life(Ending& ending, const membership::Log& log) {
+/// Returns whether the log has the process.
+bool locate_by_life(Ending& ending, const membership::Log& log) {
   using Kind = membership::Entry::Kind;
   for (std::uint64_t next = 0; ending.notes.life != 0 && next < log.length();) {
     const std::vector<membership::Entry> entries = log.storage().read(next);
-    if (entries.empty()) return;
+    if (entries.empty()) break;
     next += entries.size();
     for (const membership::Entry& entry : entries) {
       if (entry.kind != Kind::found && entry.kind != Kind::replace) continue;
@@ -71,9 +82,10 @@ void locate_by_life(Ending& ending, const membership::Log& log) {
       ending.generation = member->generation;
       ending.stage =
           std::ranges::find(log.jobs(), member->run, &membership::Job::run) - log.jobs().begin();
-      return;
+      return true;
     }
   }
+  return false;
 }
 
 /// The tasks that have left the mark of a success. Any other was lost with its node.
@@ -139,17 +151,66 @@ void add_lost_ranks(const Successes& successes, const membership::Log& log,
   }
 }
 
-/// Such a script may come too late for the stage, and still have its last steps to do.
-bool has_a_restarted_script(const fs::path& job_dir, const membership::Log& log) {
-  const membership::Job& stage = log.jobs().back();
-  const auto has_not_rejoined = [&](const Ending& failure) {
-    return failure.stage == log.jobs().size() - 1 && failure.rank < stage.size() &&
-           stage.roster()[failure.rank].generation == failure.generation;
-  };
-  return may_be_part_of_a_script(stage) &&
-         std::ranges::any_of(recorded_failures(job_dir, /*only_of_running_tasks=*/true),
-                             has_not_rejoined);
-}
+struct Failure {
+  std::string task;
+  std::size_t stage;
+  Rank rank;
+  decltype(Ending::generation) generation;
+
+  auto operator<=>(const Failure&) const = default;
+
+  /// Whether no process has had the rank since, in that stage or a later one.
+  [[nodiscard]] bool has_no_successor(const membership::Log& log) const {
+    const auto& jobs = log.jobs();
+    if (stage >= jobs.size() || rank >= jobs[stage].size()) return false;
+    const auto lacks_it = [&](const membership::Job& later) {
+      return rank >= later.size() ||
+             (later.founders()[rank].is_vacancy() &&
+              later.roster()[rank].generation == later.founders()[rank].generation);
+    };
+    return jobs[stage].roster()[rank].generation == generation &&
+           std::all_of(jobs.begin() + static_cast<std::ptrdiff_t>(stage) + 1, jobs.end(), lacks_it);
+  }
+};
+
+/// What the tasks have recorded so far. It forgets nothing that a cleaner or a restore takes.
+class Restarts {
+ public:
+  explicit Restarts(fs::path job_dir) : job_dir_(std::move(job_dir)) {}
+
+  void refresh() {
+    stopped_.clear();
+    std::vector<std::string> failed;
+    for (const fs::directory_entry& entry : fs::directory_iterator(job_dir_)) {
+      const std::string name = entry.path().filename();
+      const std::string task = name.substr(name.find('-') + 1);
+      if (name.starts_with("over-")) over_.insert(task);
+      if (name.starts_with(stopped_prefix)) stopped_.insert(task);
+      if (name.starts_with(failed_prefix)) failed.push_back(task);
+    }
+    for (const std::string& task : failed) {
+      for (const Ending& failure : failures_in(job_dir_ / (std::string(failed_prefix) + task))) {
+        if (failure.stage)
+          failures_.insert({task, *failure.stage, failure.rank, failure.generation});
+      }
+    }
+  }
+
+  /// Such a script may come too late for the stage, and still have its last steps to do.
+  [[nodiscard]] bool include_a_late_script(const membership::Log& log) const {
+    const auto is_late = [&](const Failure& failure) {
+      return !over_.contains(failure.task) && !stopped_.contains(failure.task) &&
+             failure.has_no_successor(log);
+    };
+    return may_be_part_of_a_script(log.jobs().back()) && std::ranges::any_of(failures_, is_late);
+  }
+
+ private:
+  fs::path job_dir_;
+  std::set<Failure> failures_;
+  std::set<std::string> over_;
+  std::set<std::string> stopped_;
+};
 
 /// The folder may be away for a while, as when it is swapped.
 std::optional<bool> if_readable(const auto& question) try {
@@ -162,14 +223,32 @@ std::optional<bool> if_readable(const auto& question) try {
 
 bool record_failure(const fs::path& job_dir, Rank task, int status, const std::string& notes) {
   membership::Log log(membership::storage_in_folder(job_dir));
-  log.refresh();
   Ending ending{.rank = task, .exit = {status}, .notes = bootstrap::Notes::parse(notes)};
-  ending.locate_in(log);
-  locate_by_life(ending, log);
+  // If the log lacks a process that has joined, the keeper is about to put back what was taken.
+  for (const auto end = Clock::now() + 5s;; std::this_thread::sleep_for(250ms)) {
+    log.refresh();
+    ending.locate_in(log);
+    if (locate_by_life(ending, log) || ending.notes.life == 0 || Clock::now() >= end) break;
+  }
   add_line(job_dir, fmt::format("failed-{}", task),
            fmt::format("{} {} {} {} {}\n", ending.rank, status, ending.notes.sum,
                        ending.stage ? *ending.stage + 1 : 0, ending.generation));
   return !is_beyond_remedy(ending, log);
+}
+
+void report_stops(const fs::path& job_dir, Rank task, pid_t shell) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  ::setsid();  // The task may be stopped as a group.
+  const fs::path mark = job_dir / fmt::format("{}{}", stopped_prefix, task);
+  const fs::path notes = bootstrap::launchers_variable(bootstrap::notes_variable);
+  for (; ::getppid() == shell; std::this_thread::sleep_for(1s)) {
+    std::error_code next_time;
+    if (is_held_by_a_stop(shell, bootstrap::Notes::parse(contents_of(notes)).process)) {
+      const std::ofstream made(mark);
+    } else {
+      fs::remove(mark, next_time);
+    }
+  }
 }
 
 JobStatus status_of_tasks(const fs::path& job_dir, int step_status, bool has_seen_all) {
@@ -197,13 +276,22 @@ void await_tasks_of_ranks(const fs::path& job_dir) {
     };
     return !ranks.empty() && std::ranges::all_of(ranks, has_ended);
   };
-  while (!if_readable(have_all_ended).value_or(false)) std::this_thread::sleep_for(1s);
+  Restarts restarts(job_dir);
+  const auto read_records = [&] {
+    restarts.refresh();
+    return true;
+  };
+  while (!if_readable(have_all_ended).value_or(false)) {
+    if_readable(read_records);
+    std::this_thread::sleep_for(1s);
+  }
   const auto time_to_exit = bootstrap::peer_timeout_from_environment() + 10s;
   for (auto waited = 0s; waited < time_to_exit;) {
     std::this_thread::sleep_for(1s);
     const std::optional<bool> must_wait = if_readable([&] {
       log.refresh();
-      return has_a_restarted_script(job_dir, log);
+      restarts.refresh();
+      return restarts.include_a_late_script(log);
     });
     if (must_wait) waited = *must_wait ? 0s : waited + 1s;
   }

@@ -8,12 +8,16 @@
 // Under Slurm no process sees every task end, so the tasks leave files in the job folder:
 // `failed-TASK` has a line for each failure, and `ended-LIFE` says that the task of the process
 // with that life has ended for good, as `over-TASK` does by its number. `succeeded-TASK-LIFE-TASKS`
-// says that it ended with 0, and how many tasks there are.
+// says that it ended with 0, and how many tasks there are. `stopped-TASK` is there while a signal
+// keeps a restarted task stopped, which only its own host can see.
 namespace landfall::launch {
 
 /// `notes` is the text of the process's notes. Returns whether a restart may make up for it.
 bool record_failure(const std::filesystem::path& job_dir, Rank task, int status,
                     const std::string& notes);
+
+/// Keeps `stopped-TASK` up to date, for as long as the task's `shell`, its parent, lives.
+void report_stops(const std::filesystem::path& job_dir, Rank task, pid_t shell);
 
 /// `step_status` is that of srun, which knows only how each task's last process has ended.
 /// If it `has_seen_all` of them end, their marks are not needed.

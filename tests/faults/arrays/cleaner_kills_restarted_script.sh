@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # As upgrades/slurm_kills_restarted_script.sh, but while the results are stored, a cleaner takes the files that are older than
 # the restart, and so its record. CONTROL: no cleaner.
-# Known issue: with no results: landfall: ending the tasks
 source "$(dirname "$0")/../operator/lib.sh"
 chain graph.csv 3 600
 chmod 755 .  # munged wants every folder above its socket to be open.

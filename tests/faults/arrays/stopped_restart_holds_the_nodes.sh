@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of O11. In a named stage, rank 2 is killed and its restart is stopped for good before it joins. The others
 # finish without it, and the recipe must then end the job. CONTROL: the stage has no name.
-# Known issue: still holds its nodes
 source "$(dirname "$0")/../operator/lib.sh"
 chain graph.csv 3 600
 chmod 755 .  # munged wants every folder above its socket to be open.
@@ -9,7 +8,7 @@ control || export LANDFALL_STAGE=solve
 cat >script <<'END'
 #!/bin/sh
 echo $$ >"pid.$SLURM_PROCID"
-[ -z "$LANDFALL_RESTARTED" ] || kill -s STOP $$
+[ -z "$LANDFALL_RESTARTED" ] || eval "${STOP:-kill -s STOP $$}"
 exec landfall replay graph.csv --workers 1 --checkpoint-every 0.1
 END
 chmod +x script
