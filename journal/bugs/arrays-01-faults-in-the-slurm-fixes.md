@@ -11,7 +11,7 @@
    which is worse, so it was not built.
 3. **A folder that was away for a moment ended the watcher.** It now looks again.
 4. **After a cleaner, a restarted script was still killed.** The watcher now remembers each record that it has seen, at the cost of
-   listing the folder each second. I thought that enough, but the job then gave 137 with its results stored, since
+   listing the folder each second, and a second less often for each 1,000 files. I thought that enough, but the job then gave 137 with its results stored, since
    [the log had gone too](restarts-01-slurm-keeper-stops-mending.md).
 5. **A restarted script that missed two stages was killed too.** I found that while fixing 4. Only a failure in the last stage was
    waited for. Now any is, if no process has had its rank since.

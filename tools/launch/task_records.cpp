@@ -174,16 +174,19 @@ struct Failure {
 };
 
 /// What the tasks have recorded so far. It forgets nothing that a cleaner or a restore takes.
-class Restarts {
+class Records {
  public:
-  explicit Restarts(fs::path job_dir) : job_dir_(std::move(job_dir)) {}
+  explicit Records(fs::path job_dir) : job_dir_(std::move(job_dir)) {}
 
   void refresh() {
     stopped_.clear();
+    files_ = 0;
     std::vector<std::string> failed;
     for (const fs::directory_entry& entry : fs::directory_iterator(job_dir_)) {
       const std::string name = entry.path().filename();
+      ++files_;
       const std::string task = name.substr(name.find('-') + 1);
+      if (name.starts_with("ended-")) ended_.insert(name);
       if (name.starts_with("over-")) over_.insert(task);
       if (name.starts_with(stopped_prefix)) stopped_.insert(task);
       if (name.starts_with(failed_prefix)) failed.push_back(task);
@@ -194,6 +197,15 @@ class Restarts {
           failures_.insert({task, *failure.stage, failure.rank, failure.generation});
       }
     }
+  }
+
+  /// A long log makes the folder costly to list, and this host runs ranks too.
+  [[nodiscard]] std::chrono::seconds period() const {
+    return std::min(1s + 1s * (files_ / 1000), 60s);
+  }
+
+  [[nodiscard]] bool has_ended(const wire::Member& process) const {
+    return ended_.contains(fmt::format("ended-{:016x}", process.life));
   }
 
   /// Such a script may come too late for the stage, and still have its last steps to do.
@@ -207,7 +219,9 @@ class Restarts {
 
  private:
   fs::path job_dir_;
+  int files_ = 0;
   std::set<Failure> failures_;
+  std::set<std::string> ended_;
   std::set<std::string> over_;
   std::set<std::string> stopped_;
 };
@@ -266,32 +280,25 @@ JobStatus status_of_tasks(const fs::path& job_dir, int step_status, bool has_see
 
 void await_tasks_of_ranks(const fs::path& job_dir) {
   membership::Log log(membership::storage_in_folder(job_dir));
+  Records records(job_dir);
   const auto have_all_ended = [&] {
+    records.refresh();
     log.refresh();
     if (log.jobs().empty()) return false;
     membership::Roster ranks = log.jobs().back().roster();
     std::erase_if(ranks, std::mem_fn(&wire::Member::is_vacancy));
-    const auto has_ended = [&](const wire::Member& member) {
-      return exists(job_dir / fmt::format("ended-{:016x}", member.life));
-    };
-    return !ranks.empty() && std::ranges::all_of(ranks, has_ended);
+    return !ranks.empty() &&
+           std::ranges::all_of(ranks, std::bind_front(&Records::has_ended, &records));
   };
-  Restarts restarts(job_dir);
-  const auto read_records = [&] {
-    restarts.refresh();
-    return true;
-  };
-  while (!if_readable(have_all_ended).value_or(false)) {
-    if_readable(read_records);
-    std::this_thread::sleep_for(1s);
-  }
+  while (!if_readable(have_all_ended).value_or(false))
+    std::this_thread::sleep_for(records.period());
   const auto time_to_exit = bootstrap::peer_timeout_from_environment() + 10s;
   for (auto waited = 0s; waited < time_to_exit;) {
     std::this_thread::sleep_for(1s);
     const std::optional<bool> must_wait = if_readable([&] {
       log.refresh();
-      restarts.refresh();
-      return restarts.include_a_late_script(log);
+      records.refresh();
+      return records.include_a_late_script(log);
     });
     if (must_wait) waited = *must_wait ? 0s : waited + 1s;
   }
