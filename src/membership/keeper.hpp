@@ -52,6 +52,7 @@ class Keeper {
   /// A new keeper in its place can learn the log from the ranks, unless a folder has those too.
   [[nodiscard]] bool is_obsolete() const { return !folder_ && desk_.is_obsolete(); }
   [[nodiscard]] std::uint16_t port() const;
+  [[nodiscard]] const std::optional<Entry>& abort() const { return desk_.log().abort(); }
 
  private:
   /// It waits for the secret, which in a job folder is made by the first rank.

@@ -27,6 +27,7 @@ namespace {
 using namespace std::chrono_literals;
 
 void serve_until_obsolete(membership::Keeper& keeper) {
+  bool has_told_of_abort = false;
   // A disk that is full for a while must not leave the job without a keeper for good.
   for (std::string last_problem; !keeper.is_obsolete();) {
     try {
@@ -36,6 +37,9 @@ void serve_until_obsolete(membership::Keeper& keeper) {
         std::fprintf(stderr, "landfall: %s; the keeper goes on trying\n", error.what());
       std::this_thread::sleep_for(50ms);
     }
+    // Another rank may exit first, and mpirun then kills the one that would print the cause.
+    if (keeper.abort() && !std::exchange(has_told_of_abort, true))
+      fmt::print(stderr, "landfall: the job is aborted: {}\n", keeper.abort()->text);
   }
 }
 
