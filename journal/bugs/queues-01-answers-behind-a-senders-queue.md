@@ -34,3 +34,12 @@ queue. In the simulator it took 7.6 s before, and now takes at worst:
 | Error after, s | 7.6 | 7.9 | 8.4 | 10.0 | 12.5 |
 
 **Left.** At 120 kbit/s, packets of 9,000 bytes come 0.6 s apart, which is no steady flow. Behind a queue of over 2 s the peer is then still lost, in 10 runs of 10.
+
+On real processes, a receiver that is stopped during a tile of 1 MiB on such a link can be lost late, before the fix and after. The likely cause is that its kernel
+acknowledges chunks, while no call passes the queue in time. The queues' lengths were not measured in these runs, and this has no test.
+
+| Link | Over 10 s before | Worst | Over 10 s after | Worst |
+|---|---|---|---|---|
+| 250 kbit/s, with a queue limited to 1.8 s | 0 of 20 | 7.3 s | 0 of 10 | 7.4 s |
+| 250 kbit/s, with a queue of up to 4 MB | 2 of 40 | 37.0 s | 1 of 20 | 37.4 s |
+| 1 Mbit/s, the same | 9 of 20 | 12.0 s | 6 of 10 | 12.6 s |
