@@ -36,4 +36,4 @@ nothing, so the winner has nothing of the twin's to remove. If `finish` leaves n
 entries in both cases, yet its save must succeed in the first and fail in the second. The folder's times cannot
 decide, since the user's own files change them too. So a fix must let `finish` leave something, or `restore` write.
 
-A twin that is refused in the middle of a save has [a fix of its own](silences-02-twin-refused-in-a-save.md).
+A twin that is refused in the middle of a save had [a fix of its own](silences-02-twin-refused-in-a-save.md), which is undone.

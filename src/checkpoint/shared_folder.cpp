@@ -99,8 +99,8 @@ bool SharedFolder::is_own(const Survey& survey, const Group& group) const {
 void SharedFolder::require_no_finished_successor(const Survey& survey) const {
   if (!was_overtaken_ || survey.newest.number > 0) return;
   fail(ErrorCode::bad_checkpoint,
-       "another run has taken over {}, and has since finished or has no checkpoint there: only one "
-       "run can save in a folder",
+       "another run has taken over {}, and has since finished or lost its checkpoint: only one run "
+       "can save in a folder",
        path_.string());
 }
 
@@ -118,9 +118,7 @@ void SharedFolder::fail_as_overtaken(const Survey& survey) {
        path_.string(), survey.newest.name());
 }
 
-void SharedFolder::fail_as_taken_in_save() {
-  // If two runs have stopped each other, one of them must be free to try again.
-  was_overtaken_ = was_overtaken_ || !may_be_tied_;
+void SharedFolder::fail_as_taken_in_save() const {
   fail(ErrorCode::bad_checkpoint,
        "another run has taken over {} during this save: only one run can save in a folder",
        path_.string());
@@ -160,11 +158,11 @@ Survey SharedFolder::locate(Group& group) {
     if (!found.unreadable.empty() && !is_own(found, group))
       throw Exception(ErrorCode::bad_checkpoint, found.unreadable);
     if (found.label.sequence > 0 && !found.drafts.empty() && !is_own(found, group)) {
-      const Survey later = on_disk([found](const Folder& folder, Errand& errand) {
-        return folder.examine_drafts(found.drafts, found.bars, found.newest, errand);
+      on_disk([found](const Folder& folder, Errand& errand) {
+        const Survey later = folder.examine_drafts(found.drafts, found.bars, found.newest, errand);
+        if (later.fault != Survey::Fault::none)
+          throw Exception(ErrorCode::bad_checkpoint, later.explanation);
       });
-      found.fault = later.fault;
-      found.explanation = later.explanation;
     }
     // Its writer may have died before it flushed the name. A backup may refuse a flush.
     if (found.newest.number > 0 && group.leads())
@@ -268,10 +266,8 @@ std::uint64_t SharedFolder::claim(Group& group, const Label& label, bool is_last
   });
   group.by_leader([&] {
     if (!found.drafts.empty()) {
-      may_be_tied_ = true;
       remove_drafts(found, Flush::no);
       found = survey_as_owner(group);  // One of them may have been published first.
-      may_be_tied_ = std::ranges::count(found.drafts, draft_) == 0 || found.has_barred(draft_);
     }
     if (is_last_sound) remove_outdated(found);
     remove_spent_bars(found);
@@ -286,7 +282,6 @@ std::uint64_t SharedFolder::claim(Group& group, const Label& label, bool is_last
 Label SharedFolder::write(Group& group, Label label, Share share, bool is_last_sound) {
   has_tried_to_save_ = true;
   interrupted_ = label.nonce;
-  may_be_tied_ = false;
   try {
     label.sequence = claim(group, label, is_last_sound) + 1;
     group.together([&] {
@@ -320,8 +315,8 @@ Label SharedFolder::write(Group& group, Label label, Share share, bool is_last_s
 /// If the draft was taken away, that is the cause of whatever has failed.
 void SharedFolder::give_up(Group& group, const Label& label) {
   agree_on_overtaking(group);
-  const Error refusal = group.agree_on([&] {
-    if (!group.leads() || draft_ != Entry::draft_of(label)) return;
+  group.by_leader([&] {
+    if (draft_ != Entry::draft_of(label)) return;
     const bool was_taken = on_disk([label](const Folder& folder, Errand&) {
       return !folder.has(Entry::draft_of(label)) && !folder.has(Entry::of(label));
     });
@@ -330,8 +325,6 @@ void SharedFolder::give_up(Group& group, const Label& label) {
     if (!was_taken) try_to_remove({draft_});
     if (was_taken || is_barred) fail_as_taken_in_save();
   });
-  if (refusal) agree_on_overtaking(group);
-  throw_if(refusal);
 }
 
 void SharedFolder::remove_previous(Group& group) {

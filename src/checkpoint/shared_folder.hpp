@@ -57,7 +57,7 @@ class SharedFolder {
   void require_no_finished_successor(const Survey& survey) const;
   void agree_on_overtaking(Group& group);
   [[noreturn]] void fail_as_overtaken(const Survey& survey);
-  [[noreturn]] void fail_as_taken_in_save();
+  [[noreturn]] void fail_as_taken_in_save() const;
   [[noreturn]] void fail_as_gone(const Entry& entry) const;
 
   void remove_outdated(Survey& found);
@@ -87,7 +87,6 @@ class SharedFolder {
   bool has_tried_to_save_ = false;
   bool has_saved_ = false;
   bool was_overtaken_ = false;  ///< By another run of this subject, since this one last saved.
-  bool may_be_tied_ = false;    ///< This save has withdrawn drafts, and not seen its own since.
   bool has_flushed_parents_ = false;
   bool has_told_of_fresh_start_ = false;
   bool has_warned_of_leftover_ = false;

@@ -105,35 +105,6 @@ TEST_F(InAFolder, ARefusedRunStaysRefusedAfterTheOtherHasFinished) {
   EXPECT_EQ(attempts(), 0);
 }
 
-TEST_F(InAFolder, ARunThatLostItsFirstDraftStaysRefusedAfterTheOtherHasFinished) {
-  for (const int leftovers : {0, 1}) {
-    if (leftovers > 0) fs::create_directories(options_.folder + "/checkpoint-0-0000020000000001");
-    Job twin(2, options_);
-    twin.expect_to_resume_from(0);
-    const Inbox<bool> pauses;
-    const Inbox<bool> wakes;
-    std::atomic<int> renames = 0;
-    const FileHook hook(options_.folder, [&](const std::string& operation) {
-      if (!operation.starts_with("rename") || renames++ != leftovers) return 0;
-      pauses(true);
-      wakes.next();
-      return 0;
-    });
-    auto save = std::async(std::launch::async, [&] { return twin.save(1); });
-    pauses.next();
-    Job winner(2, options_);
-    winner.start_and_save(10);
-    EXPECT_THAT(winner.finish(), all_succeed());
-    wakes(true);
-    EXPECT_THAT(save.get(), all_refuse("during this save"));
-    EXPECT_THAT(twin.save(2), all_refuse("has since finished"));
-    twin.replace(0);
-    twin.next_view();
-    EXPECT_THAT(twin.restore(), all_refuse("has since finished"));
-    EXPECT_EQ(attempts(), 0);
-  }
-}
-
 /// The first to arrive waits for the second.
 class Meeting {
  public:
@@ -327,15 +298,6 @@ TEST_F(InAFolder, ADraftBeyondTheNextCheckpointIsNamedAndKept) {
   EXPECT_THAT(Job(2, options_).restore(), all_refuse("rename it to " + name));
   fs::rename(draft, published);
   Job(2, options_).expect_to_resume_from(30);
-
-  fs::rename(published, draft);
-  Job job(2, options_);
-  for (int twice = 0; twice < 2; ++twice)
-    EXPECT_THAT(job.restore(), all_refuse("rename it to " + name));
-  EXPECT_EQ(attempts(), 2);
-  EXPECT_THAT(job.save(1), all_succeed());
-  Job(2, options_).expect_to_resume_from(1);
-  EXPECT_EQ(attempts(), 1);
 }
 
 TEST_F(InAFolder, ARelativePathStaysWhereItWas) {

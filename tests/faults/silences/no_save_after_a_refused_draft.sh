@@ -2,6 +2,7 @@
 # A model-made test of checkpoints.md, "start from the beginning: the next save then takes its place". A backup has step 1
 # (control: it has not) and the draft of step 3. `restore` says that a checkpoint is missing. The program starts from
 # its beginning, and must be able to save.
+# Known issue: save 1 failed: invalid_argument
 source "$(dirname "$0")/../saves/lib.sh"
 build ../saves/saver
 run first.log -n 2 -- ./saver folder=run to=1 && mkdir backup || broken "the first job failed"

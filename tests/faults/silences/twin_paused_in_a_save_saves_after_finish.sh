@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # K6, and checkpoints.md on two runs: a model-made test. A twin is stopped in its first save. Another run saves and finishes.
 # The twin wakes (control: it is ended), and is told that it has lost the folder. Its later saves must fail too.
+# Known issue: the twin was refused the folder, and then saved
 source "$(dirname "$0")/../saves/lib.sh"
 build ../saves/saver
 build_disk_fault
