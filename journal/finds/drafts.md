@@ -5,7 +5,7 @@ src/checkpoint/shared_folder.cpp. The fixes are untried.
 
 Both fixes of b3e5202e have since been undone, [the twin's](../bugs/silences-02-twin-refused-in-a-save.md) and
 [the draft's](../bugs/silences-03-no-save-after-a-refused-draft.md). That ends finds 1 to 3, and find 4 is open. The scripts are in
-tests/faults/drafts, where those of 3 and 4 wait for events in place of fixed times.
+tests/faults/drafts, where those of 3 and 4 no longer depend on fixed times.
 
 ## 1. A mount that lapses in the first save ends all saves of the only job (new with b3e5202e)
 

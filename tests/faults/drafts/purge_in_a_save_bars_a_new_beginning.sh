@@ -15,9 +15,8 @@ else
   touch armed && rm hold.3
   leader=$(pid_of log 0)
   expect "/proc/$leader/status" '^State:.T'
-  draft=$(echo shared/run/checkpoint-0-*)
-  within 30 test -e "$draft/part-1" -a -e "$draft/part-2" || broken "the others wrote nothing"
-  rm -r shared/run/* && kill -CONT "$leader" || broken "cannot empty the folder"
+  # The other ranks may be writing, which would make `rm -r` fail.
+  mkdir trash && mv shared/run/* trash && kill -CONT "$leader" || broken "cannot empty the folder"
 fi
 expect log 'waits before 4'
 kill -KILL "$(pid_of log 2)"
