@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "membership/spare.hpp"
+
 namespace landfall::membership {
 
 using namespace std::chrono_literals;
@@ -50,6 +52,25 @@ bool KeptFolder::finds_a_gap() {
   return !folder_.has(file_of_entry(0)) || !folder_.has(file_of_entry(length_ - 1));
 }
 
+/// The log does not say which replacements were spares, which start their ranks in later stages.
+void KeptFolder::mend_a_spares_mark() {
+  for (const Entry& entry : memory_->read(scanned_)) {
+    ++scanned_;
+    if (entry.kind != Entry::Kind::replace) continue;
+    for (const wire::Member& member : entry.members) spares_marks_.try_emplace(member.rank);
+  }
+  if (spares_marks_.empty()) return;
+  const auto next = spares_marks_.lower_bound(next_mark_);
+  auto& [rank, mark] = next == spares_marks_.end() ? *spares_marks_.begin() : *next;
+  next_mark_ = rank + 1;
+  if (mark == Mark::missed) folder_.write_once(file_of_taken_rank(rank), "");
+  if (folder_.has(file_of_taken_rank(rank))) {
+    mark = Mark::seen;
+  } else if (mark == Mark::seen) {
+    mark = Mark::missed;  // The folder may be in the middle of its removal.
+  }
+}
+
 bool KeptFolder::mend(bool is_job_running) {
   if (!mend_the_name(is_job_running)) return false;
   if (hides_a_gap_.exchange(false)) {
@@ -70,6 +91,7 @@ bool KeptFolder::mend(bool is_job_running) {
       ++next_;
     }
   }
+  if (is_job_running) mend_a_spares_mark();
   return true;
 }
 

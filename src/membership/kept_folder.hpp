@@ -30,6 +30,7 @@ class KeptFolder final : public Storage {
  private:
   bool mend_the_name(bool is_job_running);
   bool finds_a_gap();
+  void mend_a_spares_mark();
 
   bootstrap::PrivateFolder folder_;
   std::shared_ptr<Storage> files_;
@@ -42,6 +43,11 @@ class KeptFolder final : public Storage {
   /// The entries that have yet to be offered again.
   std::uint64_t next_ = 0;
   std::uint64_t end_ = 0;
+  enum class Mark : std::uint8_t { unseen, seen, missed };
+  /// For each rank that has been replaced in the first `scanned_` entries.
+  std::map<Rank, Mark> spares_marks_;
+  std::uint64_t scanned_ = 0;
+  Rank next_mark_ = 0;
 };
 
 }  // namespace landfall::membership

@@ -119,7 +119,7 @@ class SpareMarks {
   const Options& options_;
   Rank rank_;
   bootstrap::PrivateFolder folder_{options_.job_dir};
-  std::string name_ = fmt::format("spare-for-{}", rank_);
+  std::string name_ = file_of_taken_rank(rank_);
 };
 
 /// Without a folder, the others look for a rank on the host where the last stage had it.
@@ -165,6 +165,8 @@ std::optional<Rank> claim_the_dead(const Options& options, const History& log,
 }
 
 }  // namespace
+
+std::string file_of_taken_rank(Rank rank) { return fmt::format("spare-for-{}", rank); }
 
 void note_taken_by_spare(const Options& options) { SpareMarks(options, options.rank).note_taken(); }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <exception>
+#include <string>
 
 #include "landfall/options.hpp"
 #include "membership/job.hpp"
@@ -17,6 +18,8 @@ Rank await_vacancy(const Options& options);
 /// For a spare that has joined as `options.rank`.
 void note_taken_by_spare(const Options& options);
 bool was_taken_by_spare(const Options& options);
+/// The empty file in a job folder that says so.
+std::string file_of_taken_rank(Rank rank);
 /// For a rank that the operator has declared dead, so that a spare starts it in the next stage.
 void leave_to_spares(const Options& options, const Job& stage, Rank rank);
 
