@@ -1,6 +1,6 @@
-# Finds of `verdicts`
+# Finds of `blames`
 
-Model-made, on 0df62bc1. Each control passes. The fixes are untried.
+Model-made, on 0df62bc1. Each control passes. The rules are as first proposed. The scripts are in `tests/faults/blames`.
 
 ## 1. A short pause just before a cut gets a healthy rank retired, and a confirmed checkpoint is lost
 
