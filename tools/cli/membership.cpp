@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
 #include <cstdio>
 #include <memory>
 #include <stdexcept>
@@ -39,7 +40,7 @@ void serve_until_obsolete(membership::Keeper& keeper) {
     }
     // Another rank may exit first, and mpirun then kills the one that would print the cause.
     if (keeper.abort() && !std::exchange(has_told_of_abort, true))
-      fmt::print(stderr, "landfall: the job is aborted: {}\n", keeper.abort()->text);
+      std::fprintf(stderr, "landfall: the job is aborted: %s\n", keeper.abort()->text.c_str());
   }
 }
 
@@ -48,6 +49,7 @@ void serve_until_obsolete(membership::Keeper& keeper) {
   Options launch = reach_job(job_dir);
   launch.interface = launch::variable("LANDFALL_INTERFACE");
   launch::raise_descriptor_limit();
+  std::signal(SIGPIPE, SIG_IGN);  // The job needs its keeper even if nobody reads what it says.
   for (bool is_first = true;; is_first = false) {
     const auto storage = shared_copy.empty()
                              ? membership::storage_for_keeper(launch)
