@@ -2,7 +2,7 @@
 
 The gate's seismic jobs take up to 1% longer than before. Two costs stand out. `popular-tiles` takes 6 to 7% longer, which on
 8ffd00da is a loss by [the gate's rule](../docs/gate.md#reading-the-table), though without its two confirming runs.
-A commit to a log in a folder takes 4 to 5% longer. Some other medians were worse in both series, within overlapping
+A commit to a log in a folder takes 4 to 6% longer. Some other medians were worse in both series, within overlapping
 ranges, such as `chain-record` by 3 to 4%, the new graph without checkpoints by 2%, and a record's p99 in `tiles-10g`.
 No cause was traced, and nothing was tuned.
 
@@ -10,6 +10,30 @@ Each series ran the release, c8457b1c, and a later commit alternately, three tim
 virtual machine with 32 cores of AMD EPYC that ran nothing else. A cell has the median and the range, and so all three
 runs. No run failed or was left out. A change is that of the median, in bold if the ranges do not overlap. With three
 runs a side, one row in ten would be bold by chance.
+
+## With the last fixes, f65e821c
+
+The graph's seed was 90109, and every digest was right. The narrowing of the rule for long queues, the blame after a pause and the last
+Slurm fixes came later, and were not timed.
+
+| Figure | c8457b1c | f65e821c | Change |
+|---|---|---|---|
+| `seismic-8x4-long`, s | 5.82 (5.78 to 5.88) | 5.87 (5.86 to 5.89) | +1% |
+| its records' p99, ms | 2.29 (2.26 to 2.43) | 2.29 (2.26 to 2.36) | 0% |
+| `popular-tiles`, s | 1.39 (1.35 to 1.42) | 1.32 (1.3 to 1.39) | -5% |
+| `chain-record`, s | 0.934 (0.883 to 0.938) | 0.907 (0.903 to 0.927) | -3% |
+| `tiles-10g`, record p99, ms | 0.539 (0.463 to 1.4) | 1.13 (0.441 to 2.79) | +110% |
+| its Gbit/s | 9.38 (9.32 to 9.55) | 9.55 (9.53 to 9.55) | +2% |
+| `rate-1k`, M/s | 0.895 (0.835 to 0.914) | 0.915 (0.884 to 0.954) | +2% |
+| `rate-3-senders`, M/s | 0.931 (0.912 to 1.1) | 1.03 (0.971 to 1.13) | +11% |
+| `bulk-64k`, GB/s | 7.19 (6.82 to 7.23) | 7.48 (7.17 to 7.95) | +4% |
+| Replay without checkpoints, s | 4.5 (4.47 to 4.56) | 4.5 (4.48 to 4.58) | 0% |
+| With checkpoints in memory, s | 4.52 (4.49 to 4.57) | 4.5 (4.5 to 4.51) | 0% |
+| With checkpoints in a folder, s | 4.53 (4.53 to 4.59) | 4.56 (4.48 to 4.59) | +1% |
+| In memory with a kill, s | 5.04 (4.98 to 5.07) | 5.01 (4.94 to 5.08) | -1% |
+| In a folder with a kill, s | 5 (4.9 to 5.07) | 5.06 (5.02 to 5.25) | +1% |
+| A commit, log in a folder, ms | 4.83 (4.82 to 4.9) | 5.13 (5.08 to 5.15) | **+6%** |
+| A commit under `landfall run`, ms | 4.84 (4.82 to 4.84) | 5.07 (5.05 to 5.09) | **+5%** |
 
 ## With the new handover, 8487c0cb
 
@@ -224,7 +248,7 @@ only for success, and not for their values.
 
 ## Not measured
 
-- Commits after 8ffd00da, and on 8ffd00da the gate's other rows.
+- Commits after f65e821c, and after e65316f7 the gate's other rows.
 - Each fix by itself.
 - Separate machines, a network file system, and checkpoints or commits on more than eight ranks.
 - Recovery from a stopped rank, a lost host or a lost keeper, and a job that resumes from a folder after it has ended.
