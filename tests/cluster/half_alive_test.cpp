@@ -41,10 +41,11 @@ TEST(HalfAlive, AStuckControlThreadIsLostByItsNeighbour) {
     BlockingQueue queue(job, pool);
     const Node node = Node::join(options, queue);
     trade(node, 1 - node.rank(), records);
-    job.meet("traded", 2);
+    job.mark("traded");
     if (node.rank() == 1) {
+      job.await("fault begins");
       queue.arm();
-      node.inspect([](const Snapshot&) {});
+      inspect(node);
       return job.await("failed");
     }
     job.await("fault");
@@ -54,6 +55,7 @@ TEST(HalfAlive, AStuckControlThreadIsLostByItsNeighbour) {
     EXPECT_TRUE(job.fails_in_time(received));
     job.mark("failed");
   });
+  job.await("traded", 2);
   job.inject([&] { job.await("blocked"); });
 }
 
@@ -66,6 +68,8 @@ void send_without_descriptors(Rank sender) {
     // Only the listener and the health link, so that the node has nothing to give back.
     EXPECT_TRUE(eventually([&] { return inspect(node).sockets == 2; }));
     std::this_thread::sleep_for(1s);
+    job.mark("settled");
+    job.await("fault begins");
     std::vector<os::Descriptor> hoard;
     while (node.rank() == 0 && hoard.emplace_back(open("/dev/null", O_RDONLY | O_CLOEXEC))) {
     }
@@ -80,6 +84,7 @@ void send_without_descriptors(Rank sender) {
     }
     job.meet("failed", 2);
   });
+  job.await("settled", 2);
   job.inject([&] { job.await("exhausted", 2); });
 }
 
