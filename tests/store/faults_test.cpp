@@ -83,6 +83,8 @@ TEST(HeavyStoreDepth, AllGetsUpToTheLimitFailInTimeAndNoOtherPeerIsLost) {
 
 /// Rank 2 is struck once it has a chunk to relay, and the others must still get the block.
 void lose_a_relay_midway(std::chrono::milliseconds peer_timeout, auto strike) {
+  // `close` may wait for the relay for longer than the timeout, so a long one rules it out.
+  const bool closes = peer_timeout < patience;
   constexpr Rank ranks = 6;
   constexpr Rank relay = 2;
   Scenario job({.ranks = ranks,
@@ -97,6 +99,7 @@ void lose_a_relay_midway(std::chrono::milliseconds peer_timeout, auto strike) {
       job.await("done", ranks - 2);
       store.withdraw(key);
       EXPECT_THAT(block.wait(), Succeeded());
+      if (!closes) job.linger("checked");
       return;
     }
     Get get(store, 0, key);
@@ -104,9 +107,13 @@ void lose_a_relay_midway(std::chrono::milliseconds peer_timeout, auto strike) {
     if (node.rank() == relay) job.linger("relaying");
     EXPECT_TRUE(get.holds(2 * size));
     job.meet("done", ranks - 2);
+    if (!closes) job.linger("checked");
   });
   job.await("relaying");
   strike(job, relay);
+  if (closes) return;
+  job.await("checked", ranks - 1);
+  job.kill({0, 1, 3, 4, 5});
 }
 
 TEST_P(StoreUnder, ARelayThatIsLostMidwayFailsNoGet) {
