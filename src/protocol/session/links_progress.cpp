@@ -22,10 +22,15 @@ Duration time_held(Time& since, bool holds, Time now) {
 /// The peer's TCP may send no more until its last bytes are acknowledged, and that waits in the
 /// same queue as this end's frames. For so long, only TCP shows the flow. After that it shows
 /// nothing, since a stopped process's kernel acknowledges too.
-bool flows_unanswered(Link& link, Time now) {
+bool flows_unanswered(Peer& peer, Time now, const Config& config) {
+  Link& link = *peer.link;
+  // A posting thread in the lane may hold the socket's lock.
+  if (link.waiting_since == never || peer.lane.was_used()) return false;
+  const Duration queue = link.socket().queueing_delay();
+  // On any round trip within the limit, this is not needed, and delays a stopped peer's loss.
+  if (queue <= config.connect_timeout()) return false;
   // TCP's average lags behind a queue that is growing.
-  if (link.waiting_since == never || now - link.heard_at > 2 * link.socket().queueing_delay())
-    return false;
+  if (now - link.heard_at > 2 * queue) return false;
   const std::uint64_t bytes = link.socket().acknowledged_bytes();
   return std::exchange(link.acknowledged_bytes, bytes) != bytes;
 }
@@ -97,7 +102,7 @@ void Links::report_signs_of_life(Peer& peer) {
   Link& link = *peer.link;
   const bool got_bytes = std::exchange(link.got_bytes, false);
   if (got_bytes) link.heard_at = context_.now();
-  if (got_bytes || flows_unanswered(link, context_.now()))
+  if (got_bytes || flows_unanswered(peer, context_.now(), context_.config))
     signs_.note(peer, Health::Sign::Kind::progress, context_.wall_time());
   const bool is_marked = link.marked_at != never && peer.stream.sent > link.marked_frame;
   if (!link.synced || (is_marked && peer.stream.acknowledged <= link.marked_frame)) return;

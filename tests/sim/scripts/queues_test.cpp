@@ -31,7 +31,7 @@ TEST(Queue, ThatHoldsUpTheReceiversAnswersLosesNobody) {
 }
 
 TEST(Queue, DoesNotHideAStoppedReceiver) {
-  sweep(500ms, 1500ms, 250ms, [](Duration queue) {
+  sweep(500ms, 2s, 250ms, [](Duration queue) {
     sweep(500ms, 6s, 500ms, [=](Duration stopped_after) {
       Script script(with_a_queue_of(queue));
       const Transfer transfer = send_into_the_queue(script);
