@@ -72,7 +72,7 @@ void FailureDetector::take_proof(Peer& peer, Time at, Duration doubt) {
   if (at >= peer.broken_at) peer.broken_at = never;
 }
 
-void FailureDetector::note_progress(Rank rank, Time at) {
+void FailureDetector::note_progress(Rank rank, Time at, bool shows_both_ways) {
   // Only a steady flow needs acknowledgements, and so shows that the path works both ways.
   Peer& peer = peer_at(rank);
   const Duration steady = 15 * config_.tick();
@@ -80,12 +80,14 @@ void FailureDetector::note_progress(Rank rank, Time at) {
   // On a slow link, a few needless retransmissions make a gap. It is no part of the flow, but
   // does not end it.
   if (gap > steady) peer.flowed_for = {};
-  if (gap > 6 * config_.tick()) return;
-  peer.flowed_for += gap;
+  if (gap <= 6 * config_.tick()) {
+    peer.flowed_for += gap;
+    shows_both_ways = shows_both_ways || peer.flowed_for >= steady;
+  }
   // A stopped peer's kernel still sends what was queued. A call shows that, so one goes first.
   const bool was_asked =
       clock_.to_awake(at) - peer.spoke_at > config_.suspect_after() + 3 * config_.pace();
-  if (peer.flowed_for >= steady && was_asked) take_proof(peer, at - steady);
+  if (shows_both_ways && was_asked) take_proof(peer, at - steady);
 }
 
 /// The end of a cut or a pause brings a few slow answers too, but not a steady run of them.

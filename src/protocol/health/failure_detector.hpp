@@ -44,7 +44,7 @@ class FailureDetector {
   void note_heartbeats(const Proofs& proofs);
   /// Bytes have moved to or from it. That keeps a peer alive on a link whose queue holds up the
   /// heartbeats, but its kernel could have done it alone, so it is only worth an older proof.
-  void note_progress(Rank rank, Time at);
+  void note_progress(Rank rank, Time at, bool shows_both_ways = false);
   /// To any peer.
   void note_round_trip(Duration took);
   /// It `was_unprovoked` if no packet from this end was on its way. A firewall's reset answers

@@ -151,9 +151,10 @@ void Health::set_awaited(std::span<const Interest> changes) {
 void Health::note_sign(const Sign& sign) {
   if (!roster_.is_current(sign.rank, sign.life)) return;
   router_.note_traffic(sign.rank);
-  if (sign.kind == Sign::Kind::progress) {
+  if (sign.kind != Sign::Kind::round_trip) {
     // A stopped process's kernel still sends what was queued.
-    if (!handshakes_.is_ignored_by(sign.rank)) detector_.note_progress(sign.rank, sign.at);
+    if (!handshakes_.is_ignored_by(sign.rank))
+      detector_.note_progress(sign.rank, sign.at, sign.kind == Sign::Kind::drain);
     return;
   }
   detector_.note_running(sign.rank, sign.at);

@@ -31,6 +31,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
     enum class Kind : std::uint8_t {
       round_trip,  ///< The process has answered a question that was asked after `at`.
       progress,    ///< Bytes were moving at `at`, which its kernel alone could have done.
+      drain,       ///< The same, and it was this node's bytes, through a queue past the limit.
     };
 
     Kind kind;

@@ -100,10 +100,12 @@ void Links::acknowledge_in_time(Peer& peer) {
 /// A peer that acknowledges frames is alive, however slowly the heartbeats travel.
 void Links::report_signs_of_life(Peer& peer) {
   Link& link = *peer.link;
-  const bool got_bytes = std::exchange(link.got_bytes, false);
-  if (got_bytes) link.heard_at = context_.now();
-  if (got_bytes || flows_unanswered(peer, context_.now(), context_.config))
+  if (std::exchange(link.got_bytes, false)) {
+    link.heard_at = context_.now();
     signs_.note(peer, Health::Sign::Kind::progress, context_.wall_time());
+  } else if (flows_unanswered(peer, context_.now(), context_.config)) {
+    signs_.note(peer, Health::Sign::Kind::drain, context_.wall_time());
+  }
   const bool is_marked = link.marked_at != never && peer.stream.sent > link.marked_frame;
   if (!link.synced || (is_marked && peer.stream.acknowledged <= link.marked_frame)) return;
   if (is_marked) signs_.note(peer, Health::Sign::Kind::round_trip, link.marked_at);
