@@ -1,7 +1,7 @@
 # Finds of `pauses`
 
 Model-made, on 5ead90af. Finds 1 to 3 are regressions: 0df62bc1 and release 0.4 pass them, and
-[5ead90af is undone](../bugs/blames-01-pauses-turn-the-blame.md). The scripts are in `tests/faults/pauses`.
+[a second attempt mends them](../bugs/blames-01-pauses-turn-the-blame.md). The scripts are in `tests/faults/pauses`.
 
 All ranks reach the keeper throughout. Each control passes. Lines are of src/membership/arbiter.cpp in 5ead90af.
 

@@ -85,10 +85,24 @@ void Arbiter::note_return(Rank rank, Clock::time_point now) {
   if (returned_.insert(rank).second) awaits_returns_until_ = now + longest_silence(job_.size());
 }
 
+Arbiter::Silence Arbiter::silence_of(Rank rank, Clock::time_point now) const {
+  const Reporter* const reporter = reporter_of(rank);
+  if (reporter == nullptr) return {};
+  Clock::duration length = now - reporter->heard_at;
+  // In a large job, even punctual reports are too far apart for the rank to count as heard.
+  if (is_heard(rank, now) || length < idle_report_period(job_.size()) + patience() / 3)
+    return reporter->silence;
+  const Clock::duration timeout = reporter->report.peer_timeout_ms * 1ms;
+  if (reporter->heard_at - reporter->silence.ended_at < timeout) length += reporter->silence.length;
+  return {std::min(length, timeout), now};
+}
+
 void Arbiter::take(const wire::Member& sender, wire::ViewReport report, Clock::time_point now) {
   if (sender.rank >= job_.size() || job_.roster()[sender.rank].life != sender.life) return;
   Reporter& reporter = reporters_[sender.rank];
   note_return(sender.rank, now);
+  const Silence silence = silence_of(sender.rank, now);
+  const Clock::time_point cut_since = reporter.lost_since.empty() ? now : reporter.cut_since;
   // After a silence, which may have been the keeper's own, the others must have time to speak too.
   if (!is_heard(sender.rank, now)) reporter = {.heard_since = now};
   std::map<Rank, Clock::time_point> lost_since;
@@ -99,8 +113,8 @@ void Arbiter::take(const wire::Member& sender, wire::ViewReport report, Clock::t
   }
   if (report.is_over) ended_view_ = std::max(ended_view_, report.view);
   const Clock::time_point waits_since = is_waiting(reporter.report) ? reporter.waits_since : now;
-  reporter = {sender.life,           now,         std::move(report),
-              std::move(lost_since), waits_since, reporter.heard_since};
+  reporter = {sender.life,          now,     std::move(report), std::move(lost_since), waits_since,
+              reporter.heard_since, silence, cut_since};
 }
 
 std::optional<Entry> Arbiter::decide(Clock::time_point now, Clock::duration replacement_time) {
@@ -162,6 +176,12 @@ std::vector<Arbiter::Gap> Arbiter::gaps(Clock::time_point now) const {
   const Clock::duration wait = hears_half(now) ? patience() : 2 * patience();
   const Clock::duration longest_timeout = longest_peer_timeout();
 
+  const Silence longest =
+      std::ranges::max(reporters_, {}, [&](const Reporter& each) {
+        return now - each.silence.ended_at < 3 * longest_timeout ? each.silence.length : 0s;
+      }).silence;
+  const Clock::duration delay = now - longest.ended_at < 3 * longest_timeout ? longest.length : 0s;
+
   std::vector<Gap> gaps;
   for (Rank from = 0; from < job_.size(); ++from) {
     if (!is_heard(from, now)) continue;
@@ -170,13 +190,18 @@ std::vector<Arbiter::Gap> Arbiter::gaps(Clock::time_point now) const {
     const Clock::duration hiccup = reporter.report.peer_timeout_ms * 1200us + patience();
     for (auto [to, since] : reporter.lost_since) {
       if (!still_means(reporter.report, to)) continue;
+      // A pause brings the verdicts on a rank forward and puts its own off, by up to its length.
+      const Silence& silence = reporters_[to].silence;
+      const bool is_early = silence.length > 0s && since - silence.ended_at < hiccup &&
+                            now - reporter.cut_since < head_start + silence.length + patience();
       // Of two that run, either may have to go. So ranks with a longer timeout get time to notice,
       // and one that has only just come back gets time to be found.
       if (is_heard(to, now)) since = std::max(since + head_start, reporters_[to].heard_since);
       // The loss may be older than this silence, or be the reporter's fault. So the silence gets
       // the time of any hiccup, but only once for a report.
-      const bool may_be_a_hiccup = !is_heard(to, now) && reporter_of(to) != nullptr &&
-                                   now - std::min(since, reporters_[to].heard_at) < hiccup;
+      const bool is_spared = reporter_of(to) != nullptr &&
+                             now - std::min(since, reporters_[to].heard_at) < hiccup + delay;
+      const bool may_be_a_hiccup = is_heard(to, now) ? is_early : is_spared;
       gaps.push_back(
           {from, to, reporter.heard_at - since >= wait && !may_be_a_hiccup, may_be_a_hiccup});
     }
@@ -209,7 +234,8 @@ std::optional<Entry> Arbiter::retire_for_gaps(Clock::time_point now) const {
   for (const Gap& gap : open) {
     if (gap.has_lasted && !runs(gap.to, now)) retire(gap.to);
   }
-  // Without the gaps of a process that may come back, the wrong side could seem the larger.
+  // Without the gaps of a process that may come back, or has just done so, the wrong side could
+  // seem the larger.
   const bool may_one_return = std::ranges::any_of(
       open, [&](const Gap& gap) { return gap.may_be_a_hiccup && !is_retired[gap.to]; });
   while (!may_one_return) {

@@ -59,6 +59,12 @@ class Arbiter {
   [[nodiscard]] const Job& job() const { return job_; }
 
  private:
+  /// Of a rank that has reported again. Those that follow each other closely count as one.
+  struct Silence {
+    Clock::duration length{};
+    Clock::time_point ended_at{};
+  };
+
   struct Reporter {
     std::uint64_t life = 0;
     Clock::time_point heard_at{};
@@ -66,6 +72,8 @@ class Arbiter {
     std::map<Rank, Clock::time_point> lost_since{};
     Clock::time_point waits_since{};
     Clock::time_point heard_since{};
+    Silence silence{};
+    Clock::time_point cut_since{};  ///< Unlike `lost_since`, it outlasts a silence.
   };
 
   /// Two processes, of which the first has no route to the second.
@@ -96,6 +104,8 @@ class Arbiter {
   [[nodiscard]] std::optional<Entry> commit() const;
   [[nodiscard]] std::optional<Entry> finish_the_closed() const;
   void note_return(Rank rank, Clock::time_point now);
+  /// The last one, given that the rank reports now.
+  [[nodiscard]] Silence silence_of(Rank rank, Clock::time_point now) const;
   std::optional<Entry> retire_the_crashed();
   [[nodiscard]] std::vector<Gap> gaps(Clock::time_point now) const;
   [[nodiscard]] std::optional<Entry> retire_for_gaps(Clock::time_point now) const;

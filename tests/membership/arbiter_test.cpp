@@ -1,4 +1,4 @@
-// Whom the keeper blames for a cut, and when.
+// Whom the keeper blames for a cut, and when, if pauses have spread the ranks' reports of it.
 
 #include "membership/arbiter.hpp"
 
@@ -8,6 +8,7 @@ namespace landfall::membership {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::ElementsAre;
 using testing::UnorderedElementsAre;
 
 /// From a rank's last sign of life to the verdict on it.
@@ -67,6 +68,18 @@ TEST(Blame, FallsOnceAReportHasStoodIfNoPauseIsRecent) {
     const Retirement retirement = first_retirement(cut);
     EXPECT_THAT(retirement.ranks, UnorderedElementsAre(0, 1));
     EXPECT_EQ(retirement.time, verdict + 1500ms);
+  }
+}
+
+TEST(Blame, FallsOnTheSmallerSideWheneverTheLargerPauses) {
+  for (const Clock::duration length : {1000ms, 1600ms, 3500ms, 4900ms}) {
+    for (Clock::duration begins = -6s; begins < 10s; begins += 300ms) {
+      SCOPED_TRACE(testing::Message() << length / 1ms << " ms from " << begins / 1ms << " ms");
+      EXPECT_THAT(first_retirement({3, 1, {1}, begins, begins + length}).ranks, ElementsAre(0));
+      const Retirement retirement = first_retirement({5, 2, {2, 3}, begins, begins + length});
+      EXPECT_THAT(retirement.ranks, UnorderedElementsAre(0, 1));
+      EXPECT_LE(retirement.time, verdict + length + 3200ms);
+    }
   }
 }
 

@@ -3,8 +3,6 @@
 # rank 0 is cut off from the other two. All reach the keeper. Ranks 1 and 2 must go on. CONTROL=1: there is no pause.
 # RANKS and CUT: how many hosts there are, and are cut off. PAUSED: the paused rank.
 # BUSY=1: the ranks compute for 11 s before they ask for a view.
-# Known issue: the job went on with ranks \[0\], and restore gave bad_checkpoint
-# Rare: the cut must come in the last half second of the pause, which a run on crowded cores can miss.
 source "$(dirname "$0")/../leads/lib.sh"
 build ../ledgers/rank
 scenario <<'END'

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V6, F7: a model-made test. Ranks 0 and 1 are cut off from ranks 2 to 4, and all reach the keeper. Ranks 2 and 3 are paused for 4.5 s
 # from 4.5 s after the cut (control: only rank 2 is). Ranks 2 to 4 must go on.
-# Known issue: the job went on with ranks \[0, 1\]
 source "$(dirname "$0")/../leads/lib.sh"
 build ../ledgers/rank
 scenario <<'END'
