@@ -92,13 +92,7 @@ std::vector<pid_t> children_of(pid_t process) {
   return children;
 }
 
-/// Whether it is stopped, or only waits for children that are.
-bool is_stuck(pid_t process) {  // NOLINT(misc-no-recursion): processes form a tree
-  if (Stat(folder_of(process)).state == 'T') return true;
-  if (contents_of(folder_of(process) / "wchan") != "do_wait") return false;
-  const std::vector<pid_t> children = children_of(process);
-  return !children.empty() && std::ranges::all_of(children, is_stuck);
-}
+bool is_stopped(pid_t process) { return Stat(folder_of(process)).state == 'T'; }
 
 }  // namespace
 
@@ -106,16 +100,14 @@ bool is_held_by_a_stop(pid_t shell, pid_t joined) {
   if (!is_proc_ours()) return false;
   std::vector<pid_t> left = children_of(shell);
   const auto is_unreaped = [](pid_t child) { return Stat(folder_of(child)).state == 'Z'; };
-  if (std::ranges::any_of(left, is_stuck) ||
-      (Stat(folder_of(shell)).state == 'T' && std::ranges::any_of(left, is_unreaped)))
+  if (std::ranges::any_of(left, is_stopped) ||
+      (is_stopped(shell) && std::ranges::any_of(left, is_unreaped)))
     return true;
   while (!left.empty()) {
     const pid_t process = left.back();
     left.pop_back();
     // A script that works may keep some other child stopped.
-    if (Stat(folder_of(process)).state == 'T' &&
-        (process == joined || has_a_node(folder_of(process))))
-      return true;
+    if (is_stopped(process) && (process == joined || has_a_node(folder_of(process)))) return true;
     std::ranges::copy(children_of(process), std::back_inserter(left));
   }
   return false;

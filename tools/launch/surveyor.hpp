@@ -14,7 +14,7 @@ namespace landfall::launch {
 std::set<pid_t> groups_with_a_stopped_process(bool must_have_a_node = false);
 /// Whether a signal has stopped `process`, and it descends from `ancestor`.
 bool is_stopped_below(pid_t ancestor, pid_t process);
-/// Whether a signal keeps a task's `shell` from ending, by having stopped what it waits for, or a
+/// Whether a signal keeps a task's `shell` from ending, by having stopped its child, or a
 /// descendant that has a node or has `joined`.
 bool is_held_by_a_stop(pid_t shell, pid_t joined);
 

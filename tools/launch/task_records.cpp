@@ -180,6 +180,7 @@ class Records {
 
   void refresh() {
     stopped_.clear();
+    silent_.clear();
     files_ = 0;
     std::vector<std::string> failed;
     for (const fs::directory_entry& entry : fs::directory_iterator(job_dir_)) {
@@ -192,10 +193,13 @@ class Records {
       if (name.starts_with(failed_prefix)) failed.push_back(task);
     }
     for (const std::string& task : failed) {
-      for (const Ending& failure : failures_in(job_dir_ / (std::string(failed_prefix) + task))) {
+      const fs::path record = job_dir_ / (std::string(failed_prefix) + task);
+      for (const Ending& failure : failures_in(record)) {
         if (failure.stage)
           failures_.insert({task, *failure.stage, failure.rank, failure.generation});
       }
+      const fs::file_time_type touched = fs::last_write_time(record);
+      if (std::exchange(touched_[task], touched) == touched) silent_.insert(task);
     }
   }
 
@@ -211,6 +215,8 @@ class Records {
   /// Such a script may come too late for the stage, and still have its last steps to do.
   [[nodiscard]] bool include_a_late_script(const membership::Log& log) const {
     const auto is_late = [&](const Failure& failure) {
+      // A task that has missed a whole stage may have been lost with its node.
+      if (failure.stage + 1 < log.jobs().size() && silent_.contains(failure.task)) return false;
       return !over_.contains(failure.task) && !stopped_.contains(failure.task) &&
              failure.has_no_successor(log);
     };
@@ -224,6 +230,8 @@ class Records {
   std::set<std::string> ended_;
   std::set<std::string> over_;
   std::set<std::string> stopped_;
+  std::map<std::string, fs::file_time_type> touched_;
+  std::set<std::string> silent_;  ///< The tasks whose record is untouched since the last look.
 };
 
 /// The folder may be away for a while, as when it is swapped.
@@ -254,9 +262,11 @@ void report_stops(const fs::path& job_dir, Rank task, pid_t shell) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::setsid();  // The task may be stopped as a group.
   const fs::path mark = job_dir / fmt::format("{}{}", stopped_prefix, task);
+  const fs::path record = job_dir / fmt::format("{}{}", failed_prefix, task);
   const fs::path notes = bootstrap::launchers_variable(bootstrap::notes_variable);
   for (; ::getppid() == shell; std::this_thread::sleep_for(1s)) {
     std::error_code next_time;
+    fs::last_write_time(record, fs::file_time_type::clock::now(), next_time);
     if (is_held_by_a_stop(shell, bootstrap::Notes::parse(contents_of(notes)).process)) {
       const std::ofstream made(mark);
     } else {

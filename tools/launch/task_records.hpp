@@ -17,6 +17,7 @@ bool record_failure(const std::filesystem::path& job_dir, Rank task, int status,
                     const std::string& notes);
 
 /// Keeps `stopped-TASK` up to date, for as long as the task's `shell`, its parent, lives.
+/// It also touches `failed-TASK` each second, as a sign of life.
 void report_stops(const std::filesystem::path& job_dir, Rank task, pid_t shell);
 
 /// `step_status` is that of srun, which knows only how each task's last process has ended.
