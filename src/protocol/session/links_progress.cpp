@@ -32,7 +32,9 @@ bool flows_unanswered(Peer& peer, Time now, const Config& config) {
   // TCP's average lags behind a queue that is growing.
   if (now - link.heard_at > 2 * queue) return false;
   const std::uint64_t bytes = link.socket().acknowledged_bytes();
-  return std::exchange(link.acknowledged_bytes, bytes) != bytes;
+  if (std::exchange(link.acknowledged_bytes, bytes) == bytes) return false;
+  // The average also outlasts a stall, so this very wait must be past the limit.
+  return now - link.waiting_since > config.connect_timeout();
 }
 
 }  // namespace
