@@ -94,23 +94,30 @@ std::vector<pid_t> children_of(pid_t process) {
 
 bool is_stopped(pid_t process) { return Stat(folder_of(process)).state == 'T'; }
 
+std::string name_of_stop(pid_t process) {
+  const std::string status = contents_of(folder_of(process) / "status");
+  return std::to_string(process) +
+         status.substr(std::min(status.find("voluntary_ctxt_switches"), status.size()));
+}
+
 }  // namespace
 
-bool is_held_by_a_stop(pid_t shell, pid_t joined) {
-  if (!is_proc_ours()) return false;
+std::string stop_that_holds(pid_t shell, pid_t joined) {
+  if (!is_proc_ours()) return {};
   std::vector<pid_t> left = children_of(shell);
   const auto is_unreaped = [](pid_t child) { return Stat(folder_of(child)).state == 'Z'; };
-  if (std::ranges::any_of(left, is_stopped) ||
-      (is_stopped(shell) && std::ranges::any_of(left, is_unreaped)))
-    return true;
+  if (const auto child = std::ranges::find_if(left, is_stopped); child != left.end())
+    return name_of_stop(*child);
+  if (is_stopped(shell) && std::ranges::any_of(left, is_unreaped)) return name_of_stop(shell);
   while (!left.empty()) {
     const pid_t process = left.back();
     left.pop_back();
     // A script that works may keep some other child stopped.
-    if (is_stopped(process) && (process == joined || has_a_node(folder_of(process)))) return true;
+    if (is_stopped(process) && (process == joined || has_a_node(folder_of(process))))
+      return name_of_stop(process);
     std::ranges::copy(children_of(process), std::back_inserter(left));
   }
-  return false;
+  return {};
 }
 
 bool is_stopped_below(pid_t ancestor, pid_t process) {

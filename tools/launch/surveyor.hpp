@@ -14,9 +14,9 @@ namespace landfall::launch {
 std::set<pid_t> groups_with_a_stopped_process(bool must_have_a_node = false);
 /// Whether a signal has stopped `process`, and it descends from `ancestor`.
 bool is_stopped_below(pid_t ancestor, pid_t process);
-/// Whether a signal keeps a task's `shell` from ending, by having stopped its child, or a
-/// descendant that has a node or has `joined`.
-bool is_held_by_a_stop(pid_t shell, pid_t joined);
+/// Empty unless a signal keeps a task's `shell` from ending, by having stopped its child, or a
+/// descendant that has a node or has `joined`. The text changes whenever that process has run.
+std::string stop_that_holds(pid_t shell, pid_t joined);
 
 /// Finds the ranks that hang, by running `landfall status` on the job every so often. That is a
 /// process of its own since it may have to enter the ranks' network, and waits for silent ranks.

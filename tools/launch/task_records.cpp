@@ -264,10 +264,13 @@ void report_stops(const fs::path& job_dir, Rank task, pid_t shell) {
   const fs::path mark = job_dir / fmt::format("{}{}", stopped_prefix, task);
   const fs::path record = job_dir / fmt::format("{}{}", failed_prefix, task);
   const fs::path notes = bootstrap::launchers_variable(bootstrap::notes_variable);
-  for (; ::getppid() == shell; std::this_thread::sleep_for(1s)) {
+  for (std::string last_stop; ::getppid() == shell; std::this_thread::sleep_for(1s)) {
     std::error_code next_time;
     fs::last_write_time(record, fs::file_time_type::clock::now(), next_time);
-    if (is_held_by_a_stop(shell, bootstrap::Notes::parse(contents_of(notes)).process)) {
+    const std::string stop =
+        stop_that_holds(shell, bootstrap::Notes::parse(contents_of(notes)).process);
+    // A script that is throttled by signals is stopped at nearly every look, and still works.
+    if (std::exchange(last_stop, stop) == stop && !stop.empty()) {
       const std::ofstream made(mark);
     } else {
       fs::remove(mark, next_time);
