@@ -36,6 +36,12 @@ In brackets are those that the old code gets right.
 | 4 | 3,040 | 536 (447) | 14 (4) | 2,491 (0) |
 | 5 | 3,615 | 1,020 (836) | 27 (10) | 3,029 (1) |
 
+**The fix's own bug.** It first spared every silent rank for longer, so a lost host cost up to 14.7 s after
+any pause. [A model-made test](../finds/delays.md) and `SchedulesOfViews` both showed that. I had merged it
+without running that test. Now only the report gets the longer time, and a silence has 8.7 s as before.
+The table's column is from before that. The model now counts 0, 2, 16, 25 and 61. The three seeds of
+`landfall chaos views` that failed now pass, as do 6,000 simulated schedules, and six scripts 30 times each.
+
 **Not taken.** Counting each pair once, whichever end reports it, cannot mend a pause before the cut,
 where the keeper knows of one pair only. Waiting while the counts tie misses two hosts against three.
 Waiting while only one end reports a gap would add 5 s to a cut in one direction with no pause at all.

@@ -198,9 +198,9 @@ std::vector<Arbiter::Gap> Arbiter::gaps(Clock::time_point now) const {
       // and one that has only just come back gets time to be found.
       if (is_heard(to, now)) since = std::max(since + head_start, reporters_[to].heard_since);
       // The loss may be older than this silence, or be the reporter's fault. So the silence gets
-      // the time of any hiccup, but only once for a report.
-      const bool is_spared = reporter_of(to) != nullptr &&
-                             now - std::min(since, reporters_[to].heard_at) < hiccup + delay;
+      // the time of any hiccup, but only once for a report, whose blame may have been put off.
+      const bool is_spared = reporter_of(to) != nullptr && now - reporters_[to].heard_at < hiccup &&
+                             now - since < hiccup + delay;
       const bool may_be_a_hiccup = is_heard(to, now) ? is_early : is_spared;
       gaps.push_back(
           {from, to, reporter.heard_at - since >= wait && !may_be_a_hiccup, may_be_a_hiccup});
