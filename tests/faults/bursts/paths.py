@@ -25,7 +25,7 @@ class Way:
 ways: list[Way] = []
 
 
-def changing_switch(taps: list[int], _delay: float) -> None:
+def changing_switch(taps: list[int], delay: float) -> None:
     lines: list[queue.Queue[tuple[float, bytes]]] = [queue.Queue() for _ in taps]
     ways.extend(Way() for _ in taps)
 
