@@ -52,3 +52,15 @@ The scenarios that failed were `a_rack_is_cut_off`, `half_a_million_pending`, `q
 `records_stay_prompt_while_a_quarter_dies`, two each of `ranks_are_starved_of_cpu`, `every_rank_calls_every_other` and
 `two_hosts_and_then_rank_zero`, three of `a_large_allreduce_matches_a_ring`, a straggler's `slow_link`, and
 `tiles_get_their_share_of_a_link.at_the_sender`. None is traced.
+
+## The last checks, on crowded cores
+
+| Check | Commit | Result |
+|---|---|---|
+| `everything/whole_record` | 0df62bc1 | 31 of 31 hold, with 35 million checks and 1,001 faults. With pauses of 1.6 s, 12 of 13: the other had kills under a profile without them. All eight planted faults were caught |
+| `ledgers/c_record` and `journals/short_jobs` | 0df62bc1 | 33 of 34, and 107 of 109. One found `blames/restart_races_an_old_log`, and two were still saving when the harness gave up |
+| The documents of c8457b1c | 0df62bc1 | All ten examples build and run, and so do the 37 of 41 blocks that were tried |
+| 294 random graphs of 0.4, as files and parts, resumed on 1 to 6 ranks | 0df62bc1 | No digest was wrong |
+| Backups of running jobs, and folders of killed ones | 0df62bc1 | 533 and 121 resumed rightly, of which 316 were of 0.4. 14 backups were refused, and two of 0.4 had no seal and gave `fresh` |
+| Fresh schedules from seed 52000000 | f65e821c | 16 of 100,000 ordinary ones fail. Of 12,000 each, 9 of flows do, 6 of bundles and none of views. They are 21 `error_deadline`, 5 `healthy_pair` and 5 `no_stall`, and none is traced |
+| About 84,000 repeats of the timed tests | 0df62bc1 | [bugs/](bugs) has the causes that were mended. `Flood.OfRevocationsBehindABusyControlThread`, `SlowRecords.ManyShortFaultsInARow` and `Failure.OfAPathThatSwallowsTilesButPassesHeartbeatsIsNoticed` failed once each, far above CI's load, and are unchanged |

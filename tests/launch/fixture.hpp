@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -30,6 +32,21 @@ bool eventually(Condition holds) {
 inline bool is_gone(pid_t pid) {
   const std::string status = contents_of("/proc/" + std::to_string(pid) + "/status");
   return status.empty() || status.find("(zombie)") != std::string::npos;
+}
+
+/// Whether `pid` has been given to another process or thread since it was written to `list`.
+inline bool is_reused(pid_t pid, const std::filesystem::path& list) {
+  using Seconds = std::chrono::duration<double>;
+  const Seconds listed_for = std::chrono::file_clock::now() - last_write_time(list);
+  const Seconds uptime(std::stod(contents_of("/proc/uptime")));
+  const std::string stat = contents_of("/proc/" + std::to_string(pid) + "/stat");
+  std::istringstream fields(stat.substr(stat.rfind(')') + 1));
+  std::string skipped;
+  for (int field = 3; field < 22; ++field) fields >> skipped;
+  double start_ticks = 0;
+  fields >> start_ticks;
+  const Seconds started(start_ticks / static_cast<double>(sysconf(_SC_CLK_TCK)));
+  return started > uptime - listed_for + Seconds(1);
 }
 
 inline std::vector<std::string> lines_of(const std::string& text) {
@@ -78,7 +95,9 @@ class RunCommand : public testing::Test {
   void expect_nothing_left() const {
     EXPECT_TRUE(eventually([&] { return std::filesystem::is_empty(temporary_.path()); }));
     for (const std::string& pid : lines_of(contents_of(file("pids")))) {
-      EXPECT_TRUE(eventually([&] { return is_gone(std::stoi(pid)); })) << "process " << pid;
+      const pid_t id = std::stoi(pid);
+      EXPECT_TRUE(eventually([&] { return is_gone(id) || is_reused(id, file("pids")); }))
+          << "process " << pid;
     }
   }
 
