@@ -59,6 +59,7 @@ The scenarios that failed were `a_rack_is_cut_off`, `half_a_million_pending`, `q
 |---|---|---|
 | `everything/whole_record` | 0df62bc1 | 31 of 31 hold, with 35 million checks and 1,001 faults. With pauses of 1.6 s, 12 of 13: the other had kills under a profile without them. All eight planted faults were caught |
 | `ledgers/c_record` and `journals/short_jobs` | 0df62bc1 | 33 of 34, and 107 of 109. One found `blames/restart_races_an_old_log`, and two were still saving when the harness gave up |
+| Those three checks again | The library of 61684019 | 12 of 12 each |
 | The documents of c8457b1c | 0df62bc1 | All ten examples build and run, and so do the 37 of 41 blocks that were tried |
 | 294 random graphs of 0.4, as files and parts, resumed on 1 to 6 ranks | 0df62bc1 | No digest was wrong |
 | Backups of running jobs, and folders of killed ones | 0df62bc1 | 533 and 121 resumed rightly, of which 316 were of 0.4. 14 backups were refused, and two of 0.4 had no seal and gave `fresh` |

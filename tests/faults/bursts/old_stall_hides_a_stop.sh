@@ -35,7 +35,7 @@ def try_one(j):
     else: victim.process.send_signal(signal.SIGSTOP)
     failed_at = now()
     sleep(first_send + 0.3 * j)
-    waiter.post('send', 1, 201, 100)
+    for each in range(setting('SENDS', 1)): sleep(setting('GAP', 0.2) if each else 0); waiter.post('send', 1, 201 + each, 100)
     waiter.result('receive', 200, failed_at + 20)
     took[j] = now() - failed_at
 threads = [threading.Thread(target=try_one, args=[j]) for j in range(count)]
