@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A model-made test of a short cut, on separate jobs of two hosts, since timing matters. The way back to rank 0 has a queue of 1.9 s.
 # It drops everything for 2.5 s while rank 0 sends two records. The control has no cut.
-# Known issue: sends failed after a cut .*peer_lost
+# Known issue: sends failed after a cut .*the peer is lost
 # Rare: it shows in a few jobs of each 16
 # Heavy: its many jobs need steady timing
 source "$(dirname "$0")/../record/lib.sh"
