@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(landfall VERSION 0.5.0 LANGUAGES C CXX
+project(landfall VERSION 0.6.0 LANGUAGES C CXX
         DESCRIPTION "Poll-free, confirmed messaging over TCP for task runtimes")
 
 option(LANDFALL_BUILD_TOOLS "Build the landfall command and the examples" ${PROJECT_IS_TOP_LEVEL})

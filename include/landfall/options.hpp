@@ -86,6 +86,10 @@ struct LANDFALL_API Options {
   /// itself, unless LANDFALL_STAGE is set, and `join` then refuses.
   std::optional<std::string> stage = std::string();
 
+  /// Any text. All ranks of a job must give the same, so that two programs never swap messages by
+  /// mistake. Empty: the executable's build id. A job of several programs or builds sets it.
+  std::string program{};
+
   /// Serves Prometheus at "PORT" on loopback, or at "ADDRESS:PORT". A rank takes the first free
   /// port from that one up. Empty: off.
   std::string metrics{};
