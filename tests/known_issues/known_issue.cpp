@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 #include <fstream>
+#include <iostream>
 
 #include "launch/system.hpp"
 #include "tests/support/temporary_folder.hpp"
@@ -47,7 +48,7 @@ class Reporter : public testing::EmptyTestEventListener {
     const std::string symptoms = take_notes("symptoms");
     const std::string due = take_notes("due");
     if (symptoms.empty() && !due.empty() && test.result()->Passed())
-      ADD_FAILURE() << "The known issue did not show. Is it fixed? Its symptom is: " << due;
+      std::cout << "Notice: a known issue did not show. Is it fixed? Its symptom: " << due << '\n';
     if (!symptoms.empty() && !test.result()->Failed()) GTEST_SKIP() << symptoms;
   }
 

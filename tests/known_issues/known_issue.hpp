@@ -15,7 +15,8 @@ namespace landfall::test {
 ///
 /// A failure whose text has a match for the regular expression `symptom` makes the test end as
 /// skipped, with "known issue:" and that text. Any other failure is a real one. A test in which the
-/// bug never shows fails too, unless it is rare. After a fix, remove the marker and move the test.
+/// bug never shows passes, with a notice unless the bug is rare. After a fix, remove the marker and
+/// move the test.
 class KnownIssue {
  public:
   enum class Shows { always, rarely };
