@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <string>
@@ -14,10 +15,11 @@ namespace landfall::test {
 class Quota {
  public:
   explicit Quota(int quota_us) {
-    std::error_code error;
-    folder_ = std::filesystem::path(is_unified_ ? "/sys/fs/cgroup" : "/sys/fs/cgroup/cpu") /
-              ("landfall-test-" + std::to_string(getpid()));
-    is_set_ = create_directory(folder_, error) && set(quota_us);
+    std::string name = is_unified_ ? "/sys/fs/cgroup" : "/sys/fs/cgroup/cpu";
+    name += "/landfall-test-XXXXXX";
+    const bool is_made = mkdtemp(name.data()) != nullptr;
+    folder_ = name;
+    is_set_ = is_made && set(quota_us);
   }
   Quota(const Quota&) = delete;
   Quota& operator=(const Quota&) = delete;

@@ -7,7 +7,7 @@ set -u
 umask 022  # Some scripts start daemons and other users, which must be able to read their files.
 if [[ -z ${FAULTS_WORK:-} ]]; then
   prefix=$(realpath "${1:?usage: $0 INSTALL_PREFIX}") && work=$(mktemp -d) || exit 2
-  trap 'rm -rf "$work"' EXIT
+  [[ -n ${KEEP_WORK:-} ]] || trap 'rm -rf "$work"' EXIT  # The runner saves the logs of a failure.
   FAULTS_WORK=$(realpath "$work") timeout --foreground -s KILL "${limit:-200}" setpriv --pdeathsig KILL \
     unshare --net --uts --pid --mount-proc --kill-child bash "$(realpath "$0")" "$prefix" </dev/null
   code=$?

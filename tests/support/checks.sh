@@ -5,6 +5,9 @@ set -euo pipefail
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work"
+# A project that is built in it finds its objects of the last run, whose folder had another name.
+export CMAKE_CXX_COMPILER_LAUNCHER=ccache
+export CCACHE_BASEDIR=$work CCACHE_NOHASHDIR=1
 
 fail() {
   echo "FAILED: $*" >&2

@@ -1,0 +1,1 @@
+"""The runner of all tests. See docs/testing.md."""
