@@ -65,7 +65,7 @@ std::optional<std::string> name_of_this_start(MPI_Comm job) {
 std::size_t ranks_on_this_host() { return neighbours; }
 
 Options options_for(Rank rank, Rank size) {
-  Options options = bootstrap::read_environment({}, /*has_place=*/true);
+  Options options = bootstrap::read_environment({}, bootstrap::Place::given);
   options.rank = rank;
   options.size = size;
   options.job_dir = options.hosts_file = options.host_list = options.keeper = "";

@@ -10,7 +10,7 @@
 #include <CLI/CLI.hpp>
 
 #include "bench/driver/jobs.hpp"
-#include "landfall/options.hpp"
+#include "bootstrap/environment.hpp"
 #include "os/affinity.hpp"
 
 namespace landfall::bench {
@@ -167,7 +167,7 @@ void run(const System& system, const Request& request) {
     if (!file) throw std::runtime_error("cannot write " + std::string(request.report_path));
     return;
   }
-  if (const Rank size = Options::from_environment().size; size > 1 && !request.list) {
+  if (const Rank size = bootstrap::options_for_a_tool().size; size > 1 && !request.list) {
     return run_in_job(system, scenario, cases.front(), request, size);
   }
 

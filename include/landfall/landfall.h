@@ -172,6 +172,7 @@ typedef struct landfall_options {
   const char* keeper;
   bool spare;
   uint32_t reserved_cores;
+  const char* program;
 } landfall_options;
 
 /// The calling thread's cores, less the reserved ones: the first `capacity` go to `cores`, and

@@ -236,7 +236,7 @@ void read_name(Options& options) {
 }
 
 /// sbatch makes its script task 0 of the whole allocation, although it starts no other task.
-bool is_alone_in_batch_script(const Options& options) {
+bool is_in_batch_script(const Options& options) {
   const auto kind = find({"ENVIRONMENT"});
   const bool has_rendezvous = !options.job_dir.empty() || !options.secret_file.empty();
   return find({"SLURM_JOB_ID"}) && ((kind && kind->value == "BATCH") || !has_rendezvous) &&
@@ -244,29 +244,36 @@ bool is_alone_in_batch_script(const Options& options) {
                 "PMI_RANK", "PMIX_RANK"});
 }
 
-void read_rank_and_size(Options& options) {
-  if (runs_by_itself() || is_alone_in_batch_script(options)) return;
+/// Returns false if nothing has given this process a place in a job.
+bool read_rank_and_size(Options& options) {
+  if (runs_by_itself()) return true;
+  if (is_in_batch_script(options)) return false;
+  // A lone program needs none of the ports that the node list would give it.
+  if (value_of("LANDFALL_SIZE") != "1") read_slurm_hosts(options);
   const bool has_rank = read({"LANDFALL_RANK", "OMPI_COMM_WORLD_RANK", "PMI_RANK"}, options.rank) ||
                         (!is_pmix_slurms() && read({"PMIX_RANK"}, options.rank)) ||
                         read({"SLURM_PROCID"}, options.rank);
   const bool has_size = read({"LANDFALL_SIZE", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE"}, options.size) ||
                         (!is_under_another_launcher() &&
                          read({"SLURM_STEP_NUM_TASKS", "SLURM_NTASKS"}, options.size));
-  if (has_size && !has_rank && options.size > 1) {
-    if (find({"LANDFALL_SIZE"})) refuse("LANDFALL_SIZE is set, but LANDFALL_RANK is not");
-    options.size = 1;  // An allocation's shell, which is not a rank.
+  if (has_size && !has_rank) {
+    if (!find({"LANDFALL_SIZE"})) {
+      options.size = 1;
+      return false;  // An allocation's shell, which is not a rank.
+    }
+    if (options.size > 1) refuse("LANDFALL_SIZE is set, but LANDFALL_RANK is not");
   }
-  if (has_size) return;
+  if (has_size) return true;
   if (!options.hosts_file.empty()) {
     options.size = static_cast<Rank>(read_hosts_file(options.hosts_file).size());
   } else if (!options.host_list.empty()) {
     options.size = static_cast<Rank>(parse_hosts(options.host_list, "the host list").size());
   } else if (const auto rank = find({"LANDFALL_RANK", "PMI_RANK", "PMIX_RANK"})) {
     refuse("{} is set, but LANDFALL_SIZE is not", rank->name);
-  } else if (!find({"SLURM_JOB_ID"})) {
-    refuse_cleared_environment();
-    note_lack_of_size();
+  } else {
+    return false;
   }
+  return true;
 }
 
 /// The last of the processes that a launcher has started.
@@ -307,13 +314,20 @@ std::string launchers_variable(const char* name) {
   return variable ? std::string(variable->value) : "";
 }
 
-Options read_environment(Options options, bool has_place) {
+Options read_environment(Options options, Place place) {
   read_rendezvous(options);
-  // A lone program needs none of the ports that the node list would give it.
-  if (has_place ? options.size > 1 : !is_alone_in_batch_script(options)) read_slurm_hosts(options);
-  if (!has_place) read_rank_and_size(options);
-  if (!has_place) set_spares_aside(options);
+  if (place == Place::given) {
+    if (options.size > 1) read_slurm_hosts(options);
+  } else if (read_rank_and_size(options)) {
+    set_spares_aside(options);
+  } else if (place == Place::required) {
+    refuse(
+        "no launcher has given this process a rank and a size. To run it by itself, set "
+        "LANDFALL_SIZE=1. If a wrapper or a container has cleared its environment, have that pass "
+        "the variables on");
+  }
   read_name(options);
+  read({"LANDFALL_PROGRAM"}, options.program);
   read({"LANDFALL_RESTARTED"}, options.restarted);
   read({"LANDFALL_RECOVERS"}, options.recovers);
   read({"LANDFALL_INTERFACE"}, options.interface);
@@ -331,6 +345,12 @@ Options read_environment(Options options, bool has_place) {
   read({"LANDFALL_TRACE"}, options.trace);
   read({"LANDFALL_RESERVED_CORES"}, options.reserved_cores);
   read({"LANDFALL_LOG_LEVEL"}, options.log_level);
+  return options;
+}
+
+Options options_for_a_tool() {
+  Options options = read_environment({}, Place::optional);
+  check_options(options);
   return options;
 }
 
@@ -353,7 +373,7 @@ std::vector<unsigned> Options::worker_cores() const {
 }
 
 Options Options::from_environment() {
-  Options options = bootstrap::read_environment({}, /*has_place=*/false);
+  Options options = bootstrap::read_environment({}, bootstrap::Place::required);
   bootstrap::check_options(options);
   return options;
 }

@@ -6,9 +6,18 @@
 
 namespace landfall::bootstrap {
 
-/// Fills in `options` from the variables, unchecked. It keeps the ways of meeting that are set and,
-/// with `has_place`, the rank and size, since what the variables must say depends on those.
-Options read_environment(Options options, bool has_place);
+/// Where a process gets its rank and its job's size.
+enum class Place : std::uint8_t {
+  given,     ///< The caller has set them.
+  required,  ///< From the variables. If they have none, a wrapper may have dropped them.
+  optional,  ///< The same, for a caller that joins no job if they have none.
+};
+
+/// Fills in `options` from the variables, unchecked. It keeps the ways of meeting that are set,
+/// since what the variables must say depends on those.
+Options read_environment(Options options, Place place);
+/// As `Options::from_environment`, for a tool that starts ranks unless it has been started as one.
+Options options_for_a_tool();
 
 /// A launcher sets it to the id of the process that it starts. Only that one has a default stage.
 inline constexpr const char* pid_variable = "LANDFALL_PID";

@@ -23,15 +23,4 @@ inline constexpr const char* shared_stage_variable = "LANDFALL_SHARED_STAGE";
 /// the first of them to call this has that stage, and each later one is a new job.
 Options with_a_free_stage(Options options);
 
-/// A launcher leaves a file of this name open in each rank. A container that hides the launcher's
-/// process and variables still passes that on.
-inline constexpr const char* rank_mark = "landfall-rank";
-
-/// For a process whose environment gives no size. Throws if it descends from a launcher, since a
-/// wrapper has then cleared the environment, and each rank would run as a job of its own.
-void refuse_cleared_environment();
-
-/// Whether a daemon may have started this process, or a script whose standard error it shares.
-bool may_be_a_daemons();
-
 }  // namespace landfall::bootstrap

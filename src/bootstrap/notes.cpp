@@ -7,11 +7,9 @@
 #include <array>
 #include <atomic>
 #include <charconv>
-#include <cstdio>
 #include <cstdlib>
 #include <tuple>
 
-#include "bootstrap/launched.hpp"
 #include "os/descriptor.hpp"
 
 namespace landfall::bootstrap {
@@ -23,7 +21,6 @@ std::atomic<const char*> path = nullptr;
 std::atomic<std::uint64_t> own_life = 0;
 std::atomic<unsigned> own_sum = 0;
 std::atomic<pid_t> own_process = 0;
-std::atomic<bool> lacks_size = false;
 
 void write_notes() {
   if (path == nullptr) return;
@@ -39,11 +36,6 @@ void write_notes() {
   }
 }
 
-void tell_of_running_alone() {
-  if (!may_be_a_daemons()) return;
-  ::dprintf(STDERR_FILENO, "%s, so it runs alone. Set LANDFALL_SIZE=1 if it should\n", lone_words);
-}
-
 }  // namespace
 
 Notes Notes::parse(std::string_view text) {
@@ -55,10 +47,7 @@ Notes Notes::parse(std::string_view text) {
   return notes;
 }
 
-void note_lack_of_size() { lacks_size = true; }
-
 void begin_notes(std::uint64_t life, bool is_alone) {
-  if (lacks_size.exchange(false) && is_alone) tell_of_running_alone();
   if (is_alone) return;  // It may be a tool that a rank runs, which does not speak for that rank.
   path = std::getenv(notes_variable);  // NOLINT(concurrency-mt-unsafe): we never set one
   own_life = life;

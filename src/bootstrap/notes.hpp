@@ -9,9 +9,6 @@ namespace landfall::bootstrap {
 
 /// A launcher sets it to the file's path.
 inline constexpr const char* notes_variable = "LANDFALL_NOTES";
-/// A process that no variable has given a place may be a rank in a container, whose only tie to the
-/// launcher is its output. So it prints a line that begins with these.
-inline constexpr const char* lone_words = "landfall: no launcher has given this process a rank";
 
 /// The file has one digit, the sum of these, and then the process's life in hexadecimal. Its
 /// second line is the process id. Shell scripts read both.
@@ -25,14 +22,11 @@ struct Notes {
   unsigned sum = 0;
   std::uint64_t life = 0;
   int process = 0;
-  bool has_run_alone = false;  ///< Its output has had the `lone_words`.
 
   static Notes parse(std::string_view text);
   [[nodiscard]] bool has(Note note) const { return (sum & static_cast<unsigned>(note)) != 0; }
 };
 
-/// The environment has not said how many ranks the job has.
-void note_lack_of_size();
 /// Replaces the notes of any earlier program of the rank's script.
 void begin_notes(std::uint64_t life, bool is_alone);
 void leave_note(Note note);

@@ -46,19 +46,21 @@ LogSink to_log_sink(landfall_log_sink sink, void* context) {
   };
 }
 
-Options to_options(const landfall_options& given) {
+Options to_options(const landfall_options& given, bootstrap::Place place) {
   Options options;
   if (given.size != 0) {
     options.rank = given.rank;
     options.size = given.size;
+    place = bootstrap::Place::given;
   }
   override_if_set(options.job_dir, given.job_dir);
   override_if_set(options.hosts_file, given.hosts_file);
   override_if_set(options.host_list, given.host_list);
   override_if_set(options.secret_file, given.secret_file);
-  if (!given.ignore_environment) options = bootstrap::read_environment(options, given.size != 0);
+  if (!given.ignore_environment) options = bootstrap::read_environment(options, place);
   override_if_set(options.job_id, given.job_id);
   override_if_set(options.stage, given.stage);
+  override_if_set(options.program, given.program);
   override_if_set(options.metrics, given.metrics);
   override_if_set(options.trace, given.trace);
   override_if_set(options.keeper, given.keeper);
@@ -97,7 +99,7 @@ landfall_code landfall_worker_cores(const landfall_options* options, unsigned* c
   return guarded([&] {
     required(count, "the count");
     if (capacity > 0) required(cores, "the list");
-    const Options settings = to_options(read_versioned(options));
+    const Options settings = to_options(read_versioned(options), bootstrap::Place::optional);
     bootstrap::check_options(settings);
     const std::vector<unsigned> all = settings.worker_cores();
     std::copy_n(all.begin(), std::min(all.size(), capacity), cores);
@@ -108,7 +110,8 @@ landfall_code landfall_worker_cores(const landfall_options* options, unsigned* c
 landfall_code landfall_join(const landfall_options* options, landfall_queue* queue,
                             landfall_node** node) {
   return create<Node>(node, [&] {
-    return new Node(Node::join(to_options(read_versioned(options)), unwrap(queue)));
+    const Options settings = to_options(read_versioned(options), bootstrap::Place::required);
+    return new Node(Node::join(settings, unwrap(queue)));
   });
 }
 

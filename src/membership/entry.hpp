@@ -13,10 +13,11 @@ namespace landfall::membership {
 struct Entry {
   /// The numbers are stored, so only append.
   enum class Kind : std::uint16_t {
-    found = 1,  ///< A job begins. `members` is its roster, and `number` the hash of its stage.
-    replace,    ///< The member takes its rank from all earlier processes.
-    retire,     ///< The members are ranks no longer, whether or not they still run.
-    finish,     ///< The members have closed or exited with 0. A vacancy will not be filled.
+    found =
+        1,    ///< A job begins, with its roster, the hash of its stage, and its program in `text`.
+    replace,  ///< The member takes its rank from all earlier processes.
+    retire,   ///< The members are ranks no longer, whether or not they still run.
+    finish,   ///< The members have closed or exited with 0. A vacancy will not be filled.
     // The one member of these only names the job.
     view,    ///< The view `number` begins, with all the processes that hold a rank.
     commit,  ///< The present view commits the checkpoint `number`, with the note `text`.

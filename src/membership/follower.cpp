@@ -8,7 +8,9 @@
 namespace landfall::membership {
 
 Follower::Follower(const wire::Member& self, const std::vector<Entry>& entries)
-    : self_(self), job_(entries.at(0).members, entries.at(0).number), settled_(job_) {
+    : self_(self),
+      job_(entries.at(0).members, entries.at(0).number, entries.at(0).text),
+      settled_(job_) {
   for (const Entry& entry : std::span(entries).subspan(1)) job_.record(entry);
 }
 
@@ -89,7 +91,7 @@ Follower::Answer Follower::take_refusal(const wire::Letter& answer) {
       !pledge(answer.greeting.sender.life, words[0])) {
     return Answer::refused;
   }
-  Job shorter(job_.founders(), job_.stage());
+  Job shorter(job_.founders(), job_.stage(), job_.program());
   for (std::uint64_t index = 1; index + 1 < copy.length(); ++index) shorter.record(copy.at(index));
   job_ = std::move(shorter);
   return Answer::behind;

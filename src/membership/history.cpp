@@ -20,7 +20,7 @@ void History::apply(const Entry& entry) {
     return;
   }
   if (entry.kind == Entry::Kind::found) {
-    if (!entry.members.empty()) jobs_.emplace_back(entry.members, entry.number);
+    if (!entry.members.empty()) jobs_.emplace_back(entry.members, entry.number, entry.text);
     return;
   }
   std::map<wire::Run, Roster> by_run;

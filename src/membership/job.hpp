@@ -31,14 +31,15 @@ struct ViewStart {
 class Job {
  public:
   /// A vacancy among the founders is a rank that an earlier stage has gone on without.
-  explicit Job(const Roster& founders, std::uint64_t stage = 0)
+  explicit Job(const Roster& founders, std::uint64_t stage = 0, std::string program = {})
       : stage_(stage),
+        program_(std::move(program)),
         founders_(founders),
         roster_(founders),
         has_finished_(founders.size()),
         changed_at_(founders.size()) {
     for (Rank rank = 0; rank < size(); ++rank) has_finished_[rank] = founders[rank].is_vacancy();
-    transcript_.add({Entry::Kind::found, founders, stage});
+    transcript_.add({Entry::Kind::found, founders, stage, program_});
   }
 
   /// Takes in a later entry, whose members are all of this job.
@@ -60,6 +61,8 @@ class Job {
   }
 
   [[nodiscard]] std::uint64_t stage() const { return stage_; }
+  /// See bootstrap/program.hpp.
+  [[nodiscard]] const std::string& program() const { return program_; }
   [[nodiscard]] const wire::Run& run() const { return founders_.front().run; }
   [[nodiscard]] Rank size() const { return static_cast<Rank>(roster_.size()); }
   [[nodiscard]] const Roster& founders() const { return founders_; }
@@ -121,6 +124,7 @@ class Job {
 
  private:
   std::uint64_t stage_;
+  std::string program_;
   Roster founders_;
   Roster roster_;
   Roster workers_;

@@ -6,6 +6,7 @@
 #include "bootstrap/environment.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/launched.hpp"
+#include "bootstrap/program.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
 #include "membership/abort.hpp"
@@ -100,6 +101,7 @@ class LogRegistry final : public bootstrap::Registry {
     if (job->size() != options_.size) {
       bootstrap::give_up("the job of this name has {} ranks, not {}", job->size(), options_.size);
     }
+    if (options_.restarted) bootstrap::require_program_of_job(options_, job->program());
     if (joiner.is_founder_in(job->founders()) && !joiner.is_founder_in(job->roster()))
       report_superseded(options_.rank);
     return job->founders();
@@ -142,7 +144,7 @@ class LogRegistry final : public bootstrap::Registry {
       on_present_log([&] {
         log().append([&]() -> std::optional<Entry> {
           if (log().job_of(stage_) != nullptr) return std::nullopt;
-          return Entry{Entry::Kind::found, roster, stage_};
+          return founding(roster);
         });
       });
     };
@@ -179,11 +181,14 @@ class LogRegistry final : public bootstrap::Registry {
   /// A founder need not have read the log, and knows its job's first entry all the same.
   [[nodiscard]] std::string entries_of(const Roster& roster) const {
     const Job* const job = log_ ? log_->find(roster.front().run) : nullptr;
-    return job != nullptr ? job->transcript().bytes_from(0, SIZE_MAX)
-                          : encode({Entry::Kind::found, roster, stage_});
+    return job != nullptr ? job->transcript().bytes_from(0, SIZE_MAX) : encode(founding(roster));
   }
 
  private:
+  [[nodiscard]] Entry founding(const Roster& roster) const {
+    return {Entry::Kind::found, roster, stage_, bootstrap::program_of(options_)};
+  }
+
   /// It is opened late, so that bad options and folders get the errors of `bootstrap::join`.
   void open_log(Joiner& joiner) {
     if (log_) return;

@@ -8,6 +8,7 @@
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/join/joiner.hpp"
+#include "bootstrap/program.hpp"
 #include "bootstrap/secret.hpp"
 #include "membership/abort.hpp"
 #include "membership/keeper_line.hpp"
@@ -219,6 +220,7 @@ Rank await_vacancy(const Options& options) {
       std::this_thread::sleep_for(look_period);
       continue;
     }
+    bootstrap::require_program_of_job(options, job->program());
     if (!end_watch) end_watch.emplace(options, *job);
     if (job->holders().empty() || end_watch->has_ended() || job->is_done()) exit_unneeded();
     if (const auto rank = open_rank_of(*job)) return *rank;

@@ -70,7 +70,10 @@ TEST(UnheardFailure, IsReturnedInC) {
   landfall_queue* pool = nullptr;
   landfall_node* node = nullptr;
   ASSERT_EQ(landfall_pool_create(1, landfall_normal, &pool), landfall_ok);
-  ASSERT_EQ(landfall_join(nullptr, pool, &node), landfall_ok);
+  landfall_options alone{};
+  alone.struct_size = sizeof alone;
+  alone.size = 1;
+  ASSERT_EQ(landfall_join(&alone, pool, &node), landfall_ok);
   EXPECT_EQ(
       landfall_send_copy(landfall_node_channel(node), 0, tag, "x", 1, nullptr, nullptr, nullptr),
       landfall_ok);

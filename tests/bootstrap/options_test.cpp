@@ -28,6 +28,8 @@ Options options_from(const Variables& variables) {
   return with_environment(variables, Options::from_environment);
 }
 
+auto IsRefusedForItsSize() { return FailsSaying("no launcher", "LANDFALL_SIZE=1"); }
+
 std::pair<Rank, Rank> place_from(const Variables& variables) {
   const Options options = options_from(variables);
   return {options.rank, options.size};
@@ -40,6 +42,7 @@ TEST(Options, ReadsEveryVariable) {
                                         {"LANDFALL_HOSTS", "hosts"},
                                         {"LANDFALL_HOST_LIST", "n[1-8]"},
                                         {"LANDFALL_SECRET_FILE", "secret"},
+                                        {"LANDFALL_PROGRAM", "coupled model"},
                                         {"LANDFALL_INTERFACE", "ib0"},
                                         {"LANDFALL_CONGESTION_CONTROL", "reno"},
                                         {"LANDFALL_PORTS", "7000-7063"},
@@ -59,6 +62,7 @@ TEST(Options, ReadsEveryVariable) {
   EXPECT_EQ(options.hosts_file, "hosts");
   EXPECT_EQ(options.host_list, "n[1-8]");
   EXPECT_EQ(options.secret_file, "secret");
+  EXPECT_EQ(options.program, "coupled model");
   EXPECT_EQ(options.interface, "ib0");
   EXPECT_EQ(options.congestion_control, "reno");
   EXPECT_EQ(options.first_port, 7000);
@@ -78,9 +82,9 @@ TEST(Options, ReadsEveryVariable) {
 TEST(Options, TakesItsPlaceFromTheInnermostLauncher) {
   using testing::Pair;
   Variables variables;
-  EXPECT_THAT(place_from(variables), Pair(0, 1));
+  EXPECT_THAT([&] { place_from(variables); }, IsRefusedForItsSize());
   variables["SLURM_NTASKS"] = "9";
-  EXPECT_THAT(place_from(variables), Pair(0, 1));
+  EXPECT_THAT([&] { place_from(variables); }, IsRefusedForItsSize());
   variables["SLURM_PROCID"] = "1";
   EXPECT_THAT(place_from(variables), Pair(1, 9));
   variables.insert({{"OMPI_COMM_WORLD_RANK", "2"}, {"OMPI_COMM_WORLD_SIZE", "8"}});
@@ -96,6 +100,53 @@ TEST(Options, ARankWithoutASizeIsNeverAJobOfOne) {
   for (const char* name : {"PMIX_RANK", "PMI_RANK"}) {
     EXPECT_THAT([&] { place_from({{name, "0"}}); }, FailsSaying(name, "LANDFALL_SIZE"));
   }
+}
+
+TEST(Options, ThereIsNoDefaultSize) {
+  const std::vector<Variables> remains{
+      {},
+      {{"LANDFALL_SIZE", " "}},
+      {{"LANDFALL_JOB_DIR", "job"}, {"LANDFALL_STAGE", "solve"}},
+      {{"OMPI_COMM_WORLD_RANK", "0"}},
+      {{"SLURM_JOB_ID", "7"}},
+      {{"SLURM_JOB_ID", "7"}, {"SLURM_NTASKS", "1"}, {"SLURM_PROCID", "0"}},
+      {{"SLURM_JOB_ID", "7"}, {"SLURM_NTASKS", "1"}, {"LANDFALL_JOB_DIR", "job"}},
+      {{"SLURM_JOB_ID", "7"}, {"SLURM_STEP_ID", "0"}, {"SLURM_PROCID", "0"}}};
+  for (Variables variables : remains) {
+    EXPECT_THAT([&] { place_from(variables); }, IsRefusedForItsSize());
+    variables["LANDFALL_SIZE"] = "1";
+    EXPECT_THAT(place_from(variables), testing::Pair(0, 1));
+  }
+}
+
+TEST(Options, CJoinsNoJobWithoutASizeButTellsTheCores) {
+  ThreadPool pool(1, WorkerClass::normal);
+  landfall_node* node = nullptr;
+  EXPECT_EQ(with_environment({}, [&] { return landfall_join(nullptr, c_queue(pool), &node); }),
+            landfall_invalid_argument);
+  EXPECT_THAT(landfall_last_error(), Says("LANDFALL_SIZE=1"));
+  std::size_t count = 0;
+  EXPECT_EQ(
+      with_environment({}, [&] { return landfall_worker_cores(nullptr, nullptr, 0, &count); }),
+      landfall_ok);
+  EXPECT_GT(count, 0);
+}
+
+TEST(Options, CNamesItsProgram) {
+  const JobFiles files;
+  Joining other = start_joining(files.by_folder(1, 2));
+  const std::string folder = files.by_folder(0, 2).job_dir;
+  landfall_options options{};
+  options.struct_size = sizeof options;
+  options.ignore_environment = true;
+  options.size = 2;
+  options.job_dir = folder.c_str();
+  options.interface_name = "lo";
+  options.program = "mesher";
+  ThreadPool pool(1, WorkerClass::normal);
+  landfall_node* node = nullptr;
+  EXPECT_EQ(landfall_join(&options, c_queue(pool), &node), landfall_join_failed);
+  EXPECT_THAT(error_of(other), Says("=mesher"));
 }
 
 TEST(Options, NeverTakesThePlaceOfTheLaunchersDaemonForItsOwn) {
@@ -125,6 +176,7 @@ TEST(Options, HostsWithoutARankAreNotAJobOfOne) {
 TEST(Options, ALoneProgramInABatchScriptTakesNoFixedPort) {
   const Options options = options_from({{"SLURM_JOB_ID", "7"},
                                         {"ENVIRONMENT", "BATCH"},
+                                        {"LANDFALL_SIZE", "1"},
                                         {"SLURM_JOB_NODELIST", "n1"},
                                         {"SLURM_TASKS_PER_NODE", "1"},
                                         {"LANDFALL_SECRET_FILE", "secret"}});
@@ -136,6 +188,7 @@ TEST(Options, TheJobFolderOfCOverridesHostsInTheEnvironment) {
   const std::string folder = files.path("job");
   landfall_options options{};
   options.struct_size = sizeof options;
+  options.size = 1;
   options.job_dir = folder.c_str();
   options.interface_name = "lo";
   ThreadPool pool(1, WorkerClass::normal);
@@ -208,24 +261,27 @@ TEST(Options, SlurmsRanksFollowItsDistribution) {
 
 TEST(Options, ABatchScriptIsNoRankOfItsAllocation) {
   Variables variables{{"SLURM_JOB_ID", "12"}, {"SLURM_PROCID", "0"}, {"SLURM_NTASKS", "4"}};
-  EXPECT_THAT(place_from(variables), testing::Pair(0, 1));
+  EXPECT_THAT([&] { place_from(variables); }, IsRefusedForItsSize());
   variables.insert({{"ENVIRONMENT", "BATCH"}, {"LANDFALL_JOB_DIR", "job"}});
-  EXPECT_THAT(place_from(variables), testing::Pair(0, 1));
+  EXPECT_THAT([&] { place_from(variables); }, IsRefusedForItsSize());
   variables["SLURM_STEP_ID"] = "0";
   EXPECT_THAT(place_from(variables), testing::Pair(0, 4));
 }
 
 TEST(Options, TheJobIdIsSlurmsOnlyForRanksThatSrunStarted) {
-  Variables variables{{"SLURM_JOB_ID", "12"}, {"SLURM_STEP_ID", "3"}, {"SLURM_PROCID", "0"}};
+  Variables variables{
+      {"SLURM_JOB_ID", "12"}, {"SLURM_STEP_ID", "3"}, {"SLURM_PROCID", "0"}, {"SLURM_NTASKS", "1"}};
   EXPECT_EQ(options_from(variables).job_id, "12.3");
-  variables["OMPI_COMM_WORLD_RANK"] = "0";
+  variables.insert({{"OMPI_COMM_WORLD_RANK", "0"}, {"OMPI_COMM_WORLD_SIZE", "1"}});
   EXPECT_EQ(options_from(variables).job_id, "");
   variables["LANDFALL_JOB_ID"] = "12.1";
   EXPECT_EQ(options_from(variables).job_id, "12.1");
 }
 
 TEST(Options, TwoJobsOfMpirunHaveDifferentIds) {
-  Variables variables{{"OMPI_COMM_WORLD_RANK", "0"}, {"PMIX_NAMESPACE", "731906049"}};
+  Variables variables{{"OMPI_COMM_WORLD_RANK", "0"},
+                      {"OMPI_COMM_WORLD_SIZE", "2"},
+                      {"PMIX_NAMESPACE", "731906049"}};
   EXPECT_EQ(options_from(variables).job_id, "731906049");
   variables.insert({{"LANDFALL_RANK", "0"}, {"LANDFALL_SIZE", "2"}});
   EXPECT_EQ(options_from(variables).job_id, "");
@@ -250,7 +306,9 @@ TEST(Options, ABadValueIsRefusedByName) {
                                                     {"LANDFALL_PROGRESS_CORES", "0-4000000000"},
                                                     {"LANDFALL_LOG_LEVEL", "loud"}};
   for (const auto& mistake : mistakes) {
-    EXPECT_THAT([&] { options_from({mistake}); }, FailsSaying(mistake.first)) << mistake.second;
+    Variables variables{mistake};
+    if (mistake.first != "LANDFALL_RANK") variables.emplace("LANDFALL_SIZE", "1");
+    EXPECT_THAT([&] { options_from(variables); }, FailsSaying(mistake.first)) << mistake.second;
   }
 }
 

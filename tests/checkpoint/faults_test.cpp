@@ -132,7 +132,8 @@ class Trial {
   [[nodiscard]] Rank other() const { return 1 - victim_; }
 
   std::string run(const char* letter, const char* saves, const char* end) {
-    std::string output = launch::run_command({SAVER_PROGRAM, path_, letter, saves, end});
+    std::string output =
+        launch::run_command({"env", "LANDFALL_SIZE=1", SAVER_PROGRAM, path_, letter, saves, end});
     log_ += output;
     return output;
   }
@@ -203,8 +204,8 @@ TEST(DefaultSubject, KeepsAnotherProgramOut) {
   const fs::path other = folder.path() / "other";
   fs::create_symlink(SAVER_PROGRAM, other);
   const std::string path = folder.path() / "run";
-  launch::run_command({SAVER_PROGRAM, path, "A", "2", "stay"});
-  EXPECT_THAT(launch::run_command({other, path, "B", "1", "finish"}),
+  launch::run_command({"env", "LANDFALL_SIZE=1", SAVER_PROGRAM, path, "A", "2", "stay"});
+  EXPECT_THAT(launch::run_command({"env", "LANDFALL_SIZE=1", other, path, "B", "1", "finish"}),
               HasSubstr(R"(of "checkpoint_saver", and this job is "other")"));
 
   // Rank 1 goes on alone, under the name of rank 0.
@@ -215,8 +216,10 @@ TEST(DefaultSubject, KeepsAnotherProgramOut) {
   EXPECT_EQ(job.wait(0, patience).value().signal, SIGKILL);
   job.retire({0});
   EXPECT_TRUE(job.wait(1, patience).value().ok());
-  EXPECT_THAT(said(launch::run_command({SAVER_PROGRAM, path, "D", "0", "stay"}), "restored"),
-              ElementsAre("1AAC"));
+  EXPECT_THAT(
+      said(launch::run_command({"env", "LANDFALL_SIZE=1", SAVER_PROGRAM, path, "D", "0", "stay"}),
+           "restored"),
+      ElementsAre("1AAC"));
 }
 
 }  // namespace

@@ -101,6 +101,7 @@ class Job:
         values = {name: str(value) for name, value in {**SMALL, **settings}.items()}
         slow = ("WAVE_FOLDER", "WAVE_NAP_US", "WAVE_QUIET", "WAVE_LINGER_US")
         alone = {name: value for name, value in values.items() if name not in slow}
+        alone["LANDFALL_SIZE"] = "1"
         self.truth = answers(subprocess.check_output(["./wave"], env=alone, text=True))
         self.log = Path(log)
         command = ["landfall", "run", "--hosts", "hosts", *options.split(), "--", "env"]

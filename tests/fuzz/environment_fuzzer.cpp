@@ -25,6 +25,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) try {
   }
   // NOLINTBEGIN(concurrency-mt-unsafe): no other thread reads them
   for (const char* name : names) ::unsetenv(name);
+  ::setenv("LANDFALL_SIZE", "1", 1);
   for (const std::string_view line : bootstrap::split({data, size}, '\n')) {
     if (line.empty()) continue;
     ::setenv(names[static_cast<unsigned char>(line.front()) % names.size()],

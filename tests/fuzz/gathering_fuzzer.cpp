@@ -7,6 +7,7 @@
 #include "bootstrap/directory/directory.hpp"
 #include "bootstrap/join/join.hpp"
 #include "bootstrap/join/member_table.hpp"
+#include "bootstrap/join/program_check.hpp"
 #include "bootstrap/rpc/listener.hpp"
 #include "bootstrap/rpc/rpc_loop.hpp"
 #include "landfall/error.hpp"
@@ -88,12 +89,20 @@ class OtherRanks {
     const unsigned kind = script_.below(4);
     if (kind < 2) letter.enclose(arrivals);
     if (kind == 2) letter.report.assign(size_, script_.any<char>());
+    if (kind < 3) wire::append(letter.report, wire::bytes_of(claims_of(sender)));
     if (kind == 3) {
       letter.greeting.sender.run = {1};
       letter.enclose(roster);
     }
-    if (script_.one_in(16)) letter.report.resize(script_.below(256));
+    if (script_.one_in(16)) letter.report.resize(script_.below(512));
     return letter;
+  }
+
+  Claims claims_of(Rank sender) {
+    const Claim own = Claim::of(sender, program_of(options_of(sender)));
+    Claims claims{own, own};
+    if (script_.one_in(32)) claims[script_.below(2)].text.fill(script_.any<char>());
+    return claims;
   }
 
   wire::Member member(Rank rank) {

@@ -145,22 +145,19 @@ TEST_P(JobEnd, AnAbortLosesNoOutputBehindASlowReader) {
   EXPECT_EQ(output().at(0), std::to_string((GetParam() == Way::agents ? 11 : 3) * lines));
 }
 
-/// The wrapper hides the launcher's process, as a container does. The second one also closes files.
+/// The wrapper hides the launcher's process, as a container does. The second one also closes files,
+/// and the third hides the program's failure.
 TEST_P(JobEnd, RanksThatEachRunAloneBehindAWrapperFailTheJob) {
-  std::ofstream(file("graph.csv")) << "task,rank,work_us,bytes,inputs\n0,0,0,64,\n";
-  const Command contained{
-      "unshare", "--map-root-user", "--pid",  "--fork",         "--mount-proc", "env",
-      "-i",      LANDFALL_COMMAND,  "replay", file("graph.csv")};
-  EXPECT_EQ(run(this_way(wrapped({"-n", "2", "--"}, contained))), 1);
-  EXPECT_THAT(errors(), HasSubstr("cleared its environment"));
-  const Command closing{"-n",
-                        "2",
-                        "--stage=solve",
-                        "--",
-                        "python3",
-                        "-c",
+  const Command contained{"unshare", "--map-root-user", "--pid", "--fork", "--mount-proc", "env",
+                          "-i",      HELLO_PROGRAM};
+  const Command closing{"python3", "-c",
                         "import subprocess, sys; subprocess.run(sys.argv[1:], check=True)"};
-  EXPECT_EQ(run(this_way(wrapped(closing, contained))), 1);
+  for (const Command& command : {contained, wrapped(closing, contained)}) {
+    EXPECT_NE(run(this_way(wrapped({"-n", "2", "--"}, command))), 0);
+    EXPECT_THAT(errors(), HasSubstr("cleared its environment"));
+  }
+  const Command hiding{"-n", "2", "--stage=solve", "--", "sh", "-c", R"("$@"; true)", "sh"};
+  EXPECT_EQ(run(this_way(wrapped(hiding, contained))), 1);
   EXPECT_THAT(errors(), HasSubstr("no rank has joined"));
 }
 

@@ -69,11 +69,13 @@ TEST_P(Stage, GivenToTheLauncherServesOneProgram) {
 }
 
 TEST_P(Stage, AndAllElseClearedByAWrapperIsRefused) {
-  for (const char* script : {R"(exec env -i "$@")", R"(env -i sh -c '"$@"; exit' sh "$@"; exit)"}) {
+  const std::string hello = "'" HELLO_PROGRAM "'";
+  for (const std::string& script :
+       {"exec env -i " + hello, R"(env -i sh -c '"$0"; exit' )" + hello + "; exit"}) {
     EXPECT_NE(run_script(script), 0);
     EXPECT_THAT(printed(), HasSubstr("cleared its environment"));
   }
-  EXPECT_EQ(run_script(R"(env -i LANDFALL_SIZE=1 "$@" --ranks 1; exit)"), 0) << printed();
+  EXPECT_EQ(run_script("env -i LANDFALL_SIZE=1 " + hello + "; exit"), 0) << printed();
 }
 
 INSTANTIATE_TEST_SUITE_P(Launchers, Stage,

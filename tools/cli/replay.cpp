@@ -13,6 +13,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "bootstrap/environment.hpp"
 #include "cli/commands.hpp"
 #include "cli/prepare.hpp"
 #include "cli/replay_progress.hpp"
@@ -364,7 +365,7 @@ void add_replay_command(CLI::App& app) {
   command.add_option("--outbox", arguments->outbox)->group("");
 
   command.callback([arguments] {
-    const Options job = Options::from_environment();
+    const Options job = bootstrap::options_for_a_tool();
     if (is_a_rank(*arguments, job)) {
       run_as_rank(*arguments, job);
     } else {

@@ -148,20 +148,8 @@ JobStatus status_of(std::span<const Ending> endings, const History& log, const D
   if (has_no_job && demands.must_be_joined) {
     return {EXIT_FAILURE,
             "no rank has joined the job that --stage names. If a wrapper or container clears the "
-            "environment, each ran as a job of its own: have it pass on the LANDFALL_ variables. "
-            "If the program is of another release than this command, rebuild it"};
-  }
-  std::set<Rank> lone_ranks;
-  for (const Ending& ending : endings) {
-    if (ending.notes.has_run_alone && !has_joined(ending)) lone_ranks.insert(ending.rank);
-  }
-  if (lone_ranks.size() > 1) {
-    return {
-        EXIT_FAILURE,
-        fmt::format("{} ranks ran as jobs of their own, since a wrapper or container has cleared "
-                    "their environment: have it pass on the LANDFALL_ variables, and give a "
-                    "--stage",
-                    lone_ranks.size())};
+            "environment, have it pass on the LANDFALL_ variables. If the program is of another "
+            "release than this command, rebuild it"};
   }
   return check_size(endings, log, demands.min_ranks);
 }

@@ -97,7 +97,6 @@ constexpr const char* script =
     R"sh([ -t 0 ] && stty -echo; )sh"
     R"sh(export LANDFALL_NOTES="$folder/notes"; ln -s /proc/$$/fd/1 "$folder/notes.out"; )sh"
     R"sh([ "$LANDFALL_SIZE" = 1 ] || export LANDFALL_RANKS_MEET_AT="$LANDFALL_HOSTS"; )sh"
-    R"sh([ "$LANDFALL_SIZE" = 1 ] || exec 9>"$folder/landfall-rank"; )sh"
     // An earlier process of this rank may have outlived its connection, and would hold its port.
     R"sh(end_earlier() { for end in "${folder%/*}"/*"$tag/end"; do for _ in $(seq 40); do )sh"
     R"sh([ "$end" = "$folder/end" ] && break; [ -O "${end%/*}" ] && [ -p "$end" ] || break; )sh"

@@ -47,8 +47,7 @@ std::size_t unread_bytes_in(const os::Descriptor& pipe) {
 }
 
 ssize_t read_watched(const LabelledPipe& pipe, int fd, std::span<char> bytes) {
-  const auto read = [&] { return ::read(fd, bytes.data(), bytes.size()); };
-  return pipe.farewell->watch(bytes, [&] { return pipe.lone_words->watch(bytes, read); });
+  return pipe.farewell->watch(bytes, [&] { return ::read(fd, bytes.data(), bytes.size()); });
 }
 
 class LineReader {

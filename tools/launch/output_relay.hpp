@@ -13,7 +13,6 @@
 #include <thread>
 #include <vector>
 
-#include "bootstrap/notes.hpp"
 #include "launch/cue.hpp"
 #include "launch/receipt.hpp"
 #include "os/descriptor.hpp"
@@ -56,7 +55,6 @@ struct LabelledPipe {
   std::FILE* destination = nullptr;
   std::shared_ptr<Cue> farewell = std::make_shared<Cue>("");
   std::shared_ptr<Seams> seams = std::make_shared<Seams>();
-  std::shared_ptr<Cue> lone_words = std::make_shared<Cue>(bootstrap::lone_words);
   /// For the supervisor to pass on.
   std::shared_ptr<std::atomic<receipt::Answer>> answer =
       std::make_shared<std::atomic<receipt::Answer>>(receipt::Answer::none);

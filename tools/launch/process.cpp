@@ -85,7 +85,6 @@ bool redirect(int stream, const std::filesystem::path& file, int open_file) {
   if (::dup2(input, STDIN_FILENO) >= 0 &&
       redirect(STDOUT_FILENO, spec.output, spec.open_outputs[0]) &&
       redirect(STDERR_FILENO, spec.errors, spec.open_outputs[1])) {
-    if (!spec.left_open.empty()) ::open(spec.left_open.c_str(), O_RDONLY | O_CREAT, 0600);
     ::execvpe(arguments.data()[0], arguments.data(), variables.data());
   }
   const int cause = errno;

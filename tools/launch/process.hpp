@@ -22,7 +22,6 @@ struct ProcessSpec {
   int registry = -1;  ///< `Guardian::registry()`, for a process that must not outlive this one.
   std::string pid_variable{};  ///< If given, the process gets its own id in this variable.
   std::array<int, 2> open_outputs{-1, -1};  ///< Descriptors in place of `output` and `errors`.
-  std::filesystem::path left_open{};        ///< If given, the process inherits this new file.
 };
 
 struct Pipe {

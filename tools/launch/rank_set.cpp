@@ -6,7 +6,6 @@
 #include <csignal>
 #include <cstring>
 
-#include "bootstrap/launched.hpp"
 #include "launch/keeper.hpp"
 
 namespace landfall::launch {
@@ -63,8 +62,6 @@ void RankSet::launch(Rank rank, const Command& command) {
     slot.spec.environment[bootstrap::notes_variable] = notes_file(rank);
     std::filesystem::remove(notes_file(rank));
   }
-  const std::filesystem::path mark =
-      is_local && size() > 1 ? guardian_.scratch() / bootstrap::rank_mark : "";
   InputSocket input = slot.spec.remote_input ? InputSocket::open() : InputSocket{};
   const ProcessSpec spec{.command = command,
                          .environment = slot.spec.environment,
@@ -72,8 +69,7 @@ void RankSet::launch(Rank rank, const Command& command) {
                          .output = relay_ ? slot.pipes[0].path : output_file(rank),
                          .errors = relay_ ? slot.pipes[1].path : errors_file(rank),
                          .registry = guardian_.registry(),
-                         .pid_variable = slot.spec.pid_variable,
-                         .left_open = mark};
+                         .pid_variable = slot.spec.pid_variable};
   slot.process = slot.spec.starter ? slot.spec.starter(spec) : std::make_unique<Process>(spec);
   input.childs = {};
   slot.remote_input = InputQueue(std::move(input.ours));
@@ -115,7 +111,6 @@ bootstrap::Notes RankSet::notes_of(Rank rank) const try {
   if (!is_remote(rank)) notes = bootstrap::Notes::parse(contents_of(notes_file(rank)));
   for (const LabelledPipe& pipe : slots_[rank].pipes) {
     notes.sum |= keeper::notes_in(pipe.farewell->marks(pipe.path), slots_[rank].restarts).sum;
-    if (!pipe.lone_words->marks(pipe.path).empty()) notes.has_run_alone = true;
   }
   return notes;
 } catch (const std::system_error&) {

@@ -8,6 +8,7 @@
 #include "bootstrap/join/attendance.hpp"
 #include "bootstrap/join/go_betweens.hpp"
 #include "bootstrap/join/member_table.hpp"
+#include "bootstrap/join/program_check.hpp"
 #include "bootstrap/rpc/put_through.hpp"
 #include "bootstrap/secret.hpp"
 
@@ -58,6 +59,7 @@ class Gathering {
     // Children that came first have backed off by now.
     Clock::time_point wake_children_at = started_at_ + 20ms;
     while (!roster_) {
+      if (programs_.has_failed()) programs_.refuse();
       if (is_root() && members_.is_whole()) return found();
       const auto now = Clock::now();
       if (now >= joiner_.deadline()) stop_waiting();
@@ -108,15 +110,17 @@ class Gathering {
     if (greeting.report_bytes > 0) message.greeting.verdict = Verdict::accepted;
     message.greeting.session = count_arrived(tree_.subtree_of(greeting.sender.rank));
     message.enclose(attendance_.signs());
+    programs_.add_claims(message);
     return message;
   }
 
-  void handle_request(const Outcome& request) {
-    const Letter& message = request.message;
+  void handle_request(Outcome& request) {
+    Letter& message = request.message;
     if (const auto keeper = keeper_for(message.greeting))
       return put_through(*request.socket, *keeper);
     if (message.report.empty()) return;
     if (message.greeting.sender.run != wire::Run{}) return take_roster(request);
+    if (!programs_.take_claims(message)) return;
     const std::vector<Arrival> arrivals = message.enclosed<Arrival>();
     const auto sender =
         std::ranges::find(arrivals, message.greeting.sender.rank,
@@ -310,14 +314,19 @@ class Gathering {
     if (!being_called_.insert(rank).second) return;
     Letter message = joiner_.make_message(Purpose::join, rank);
     message.greeting.is_retry = request;
-    if (with_members || is_parent(rank)) message.enclose(members_.arrivals());
+    if (with_members || is_parent(rank)) {
+      message.enclose(members_.arrivals());
+      programs_.add_claims(message);
+    }
     joiner_.call(std::move(message),
                  [this, rank](Outcome& outcome) { handle_outcome(rank, outcome); });
   }
 
-  void handle_outcome(Rank rank, const Outcome& outcome) {
+  void handle_outcome(Rank rank, Outcome& outcome) {
     being_called_.erase(rank);
     if (outcome.is(Verdict::running)) take_roster(outcome);
+    if (outcome.is(Verdict::accepted) || outcome.is(Verdict::joining))
+      programs_.take_claims(outcome.message);
     if (is_parent(rank)) {
       const auto now = Clock::now();
       const auto pause = std::clamp<Clock::duration>(now - started_at_, 2ms, round_);
@@ -346,6 +355,7 @@ class Gathering {
 
   MemberTable members_;
   Attendance attendance_;
+  ProgramCheck programs_{joiner_};
   GoBetweens go_betweens_{joiner_};
   std::set<Rank> being_called_;
   std::map<Rank, Report> held_reports_;  // Until their senders have been called back.

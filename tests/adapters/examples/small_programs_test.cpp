@@ -18,7 +18,7 @@ TEST(Hello, GreetsTheNextRank) {
 }
 
 TEST(Rays, TakeTheSameTimeOnAnyNumberOfRanks) {
-  const std::string alone = launch::run_command({program("rays")});
+  const std::string alone = launch::run_command({"env", "LANDFALL_SIZE=1", program("rays")});
   EXPECT_THAT(alone, HasSubstr("travel time "));
   EXPECT_THAT(run_job({"-n", "5"}, {program("rays")}), HasSubstr(alone));
 }
@@ -40,7 +40,8 @@ TEST(Survivor, PrintsTheSameSumAfterLosingARank) {
 }
 
 TEST(Hello, RunsAlone) {
-  EXPECT_EQ(launch::run_command({program("hello")}), "hello from rank 0\n");
+  EXPECT_EQ(launch::run_command({"env", "LANDFALL_SIZE=1", program("hello")}),
+            "hello from rank 0\n");
 }
 
 /// The sum of `blocks` runs of 512 numbers, of which run i starts at `first` + i.

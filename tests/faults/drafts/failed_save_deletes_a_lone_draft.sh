@@ -6,7 +6,7 @@
 source "$(dirname "$0")/../saves/lib.sh"
 build ../saves/saver
 build_disk_fault
-./saver folder=run to=9 >first.log 2>&1 && mkdir shared || broken "the first job failed"
+LANDFALL_SIZE=1 ./saver folder=run to=9 >first.log 2>&1 && mkdir shared || broken "the first job failed"
 saved=$(echo run/checkpoint-9-*)
 copy=shared/checkpoint-0-${saved##*-}
 ! control || copy=shared/${saved##*/}

@@ -20,12 +20,12 @@ expect "/proc/$twin/status" '^State:.T'
 [[ ! -e $leftover ]] || broken "the twin left the draft alone"
 finish=1
 ! control || finish=0
-./saver "folder=$work/shared" to=5 finish=$finish >first.log 2>&1
+LANDFALL_SIZE=1 ./saver "folder=$work/shared" to=5 finish=$finish >first.log 2>&1
 has first.log 'saved step 5' && { control || has first.log 'finished'; } || broken "the first run failed"
 kill -CONT "$twin"
 within 30 gone "$twin" || broken "the twin did not end"
 has twin.log 'save 1 failed: bad_checkpoint.*another run has taken over' || broken "the twin was not refused"
-./saver "folder=$work/shared" >next.log 2>&1
+LANDFALL_SIZE=1 ./saver "folder=$work/shared" >next.log 2>&1
 ! has twin.log 'saved step' ||
   bug "the twin was refused the folder, and then saved step $(confirmed twin.log) there; the next job $(restored next.log)"
 holds "the twin saved nothing, and the next job $(restored next.log)"

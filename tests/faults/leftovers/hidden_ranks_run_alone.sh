@@ -21,7 +21,7 @@ stage=()
 ! control || stage=(--stage solve)
 run log -n 3 "${stage[@]}" -- sh client
 code=$?
-has log 'hello from|program: ' || broken "no program ran"
+has log 'hello from|program: |exited with code 1$' || broken "no program ran"
 ((code != 0 || $(grep -c 'hello from 0' log) < 3)) ||
   bug "status 0, and each of three processes was rank 0. The launcher said: '$(first log '^landfall')'"
 holds "status $code: $(last log .)"

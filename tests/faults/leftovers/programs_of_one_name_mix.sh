@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of I11. A script of two programs runs with `--stage`, and rank 1 skips the first. Its second must
 # not trade messages with rank 0's first. CONTROL: the script gives each program a stage.
-# Known issue: program 2 heard program 1
 source "$(dirname "$0")/../launcher/lib.sh"
 build greeter -DPROGRAM=1 && mv greeter mesher
 build greeter -DPROGRAM=2 && mv greeter solver

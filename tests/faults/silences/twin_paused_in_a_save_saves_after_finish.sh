@@ -10,12 +10,12 @@ fault 0 stop flush 1
 LANDFALL_RANK=0 LANDFALL_SIZE=1 "${faulty[@]}" ./saver "folder=$work/shared" to=3 >twin.log 2>&1 &
 twin=$!
 within 30 grep -q ') T ' "/proc/$twin/stat" || broken "the save was not stopped"
-./saver "folder=$work/shared" to=5 finish=1 >first.log 2>&1
+LANDFALL_SIZE=1 ./saver "folder=$work/shared" to=5 finish=1 >first.log 2>&1
 has first.log 'finished' || broken "the first run did not finish"
 if control; then kill -KILL "$twin"; else kill -CONT "$twin"; fi
 within 30 gone "$twin" || broken "the twin did not end"
 control || has twin.log 'save 1 failed: bad_checkpoint.*another run has taken over' || broken "the twin was not refused"
-./saver "folder=$work/shared" >next.log 2>&1
+LANDFALL_SIZE=1 ./saver "folder=$work/shared" >next.log 2>&1
 ! has twin.log 'saved step' ||
   bug "the twin was refused the folder, and then saved step $(confirmed twin.log) there; the next job $(restored next.log)"
 holds "the twin saved nothing, and the next job $(restored next.log)"

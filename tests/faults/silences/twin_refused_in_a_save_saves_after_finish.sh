@@ -4,6 +4,7 @@
 # Known issue: the twin was refused the folder, and then saved
 source "$(dirname "$0")/../saves/lib.sh"
 build ../saves/saver
+export LANDFALL_SIZE=1
 touch twin.2 first.finish
 ! control || touch twin.1
 strace -f -o /dev/null -e trace=rename -e inject=rename:delay_enter=4s:when=1 \

@@ -4,7 +4,7 @@
 # the older one has gone. A job on that backup must resume, or fail. CONTROL: `tar` begins after the save.
 source "$(dirname "$0")/../user/lib.sh"
 build ../user/wave -O2 -lm
-export WAVE_PARTS=2 WAVE_SAVE=1 WAVE_FOLDER=run
+export LANDFALL_SIZE=1 WAVE_PARTS=2 WAVE_SAVE=1 WAVE_FOLDER=run
 # The second rename, which publishes step 2, is slow.
 WAVE_NAP_US=4000000 strace -f -o /dev/null -e trace=rename -e inject=rename:delay_enter=4s:when=2 ./wave >log 2>&1 &
 has_sealed_draft() { find run -path '*/checkpoint-0-*' -name sealed -size +0 | grep -q .; }

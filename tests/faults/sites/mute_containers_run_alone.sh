@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # As leftovers/hidden_ranks_run_alone.sh, but the program's standard error is dropped.
-# Known issue: each of three processes was rank 0
 # shellcheck disable=SC2089  # It is for `sh -c`.
 export SCRIPT='exec "$@" 2>/dev/null'
 source "$(dirname "$0")/../leftovers/hidden_ranks_run_alone.sh"

@@ -4,7 +4,7 @@
 # That job must be refused, and delete nothing. CONTROL: no error.
 source "$(dirname "$0")/../user/lib.sh"
 build ../user/wave -O2 -lm
-export WAVE_PARTS=2 WAVE_ROWS=4 WAVE_WIDTH=64
+export LANDFALL_SIZE=1 WAVE_PARTS=2 WAVE_ROWS=4 WAVE_WIDTH=64
 # leave FOLDER EVERY STEP: a job that is killed after it has saved that step.
 leave() {
   WAVE_FOLDER=$1 WAVE_SAVE=$2 WAVE_NAP_US=50000 ./wave >"$1.log" 2>&1 &

@@ -4,7 +4,7 @@
 # Known issue: the team hangs
 source "$(dirname "$0")/../adapters/lib.sh"
 build waiting_tasks -fopenmp
-OMP_WAIT_POLICY=passive timeout 20 ./waiting_tasks region >log 2>&1
+LANDFALL_SIZE=1 OMP_WAIT_POLICY=passive timeout 20 ./waiting_tasks region >log 2>&1
 [ $? = 124 ] && bug "the team hangs"
 has log '^done' || broken "no result"
 holds "every task ended"

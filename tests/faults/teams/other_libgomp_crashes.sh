@@ -6,7 +6,7 @@ compile other_libgomp.so g++ -std=c++20 -O1 -shared -fPIC "$here/other_libgomp.c
 build ../graphs/left_tasks -fopenmp
 for layout in numbers shifted copied; do
   control && layout=same
-  OMP_WAIT_POLICY=passive timeout 60 env LAYOUT=$layout LD_PRELOAD=./other_libgomp.so \
+  LANDFALL_SIZE=1 OMP_WAIT_POLICY=passive timeout 60 env LAYOUT=$layout LD_PRELOAD=./other_libgomp.so \
     ./left_tasks argument >log 2>&1
   status=$?
   has log 'sum=36$' || failed+=" $layout (exit $status)"

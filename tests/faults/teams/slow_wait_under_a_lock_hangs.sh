@@ -3,7 +3,7 @@
 # CONTROL=1 has no slow wait.
 source "$(dirname "$0")/../adapters/lib.sh"
 build waiting_tasks -fopenmp
-OMP_WAIT_POLICY=passive timeout 30 ./waiting_tasks lock >log 2>&1
+LANDFALL_SIZE=1 OMP_WAIT_POLICY=passive timeout 30 ./waiting_tasks lock >log 2>&1
 [ $? = 124 ] && bug "the team hangs"
 has log '^done' || broken "no result"
 holds "every task ended"

@@ -4,6 +4,7 @@
 # Known issue: restore gave fresh
 source "$(dirname "$0")/../saves/lib.sh"
 build ../saves/saver
+export LANDFALL_SIZE=1
 touch hold.end && mkdir backup
 strace -f -o /dev/null -e trace=rename -e inject=rename:delay_enter=3s:when=1 \
   ./saver folder=run bytes=1000000 to=1 hold=hold >log 2>&1 &

@@ -6,6 +6,6 @@ source "$(dirname "$0")/../saves/lib.sh"
 build ../saves/saver
 cp -r "$here/backups-0.4" run || broken "cannot copy the folder"
 ! control || rm -r run/checkpoint-1-*
-./saver folder=run >log 2>&1
+LANDFALL_SIZE=1 ./saver folder=run >log 2>&1
 has log 'restored step 3' || bug "$(restored log)"
 holds "$(restored log)"

@@ -4,6 +4,7 @@
 # from step 3, or fail as it does on that draft alone. CONTROL: the first backup is not made.
 source "$(dirname "$0")/../saves/lib.sh"
 build ../saves/saver
+export LANDFALL_SIZE=1
 touch hold.2 hold.end && mkdir backup
 # The fourth rename, which publishes step 3, is slow.
 strace -f -o /dev/null -e trace=rename -e inject=rename:delay_enter=3s:when=4 \
