@@ -5,7 +5,6 @@
 #include "landfall/error.hpp"
 #include "landfall/function.hpp"
 #include "landfall/types.hpp"
-#include "landfall/witness.hpp"
 
 namespace landfall {
 
@@ -25,12 +24,8 @@ struct Completion {
   Delivery delivery = Delivery::delivered;
   Clock::time_point ready_at{};  ///< When this completion entered the ready queue.
   std::uint32_t header = 0;      ///< What the sender gave in its `PostOptions`.
-  detail::Witness witness{};
 
-  [[nodiscard]] bool ok() const {
-    if (error) witness.note_a_check();
-    return !error;
-  }
+  [[nodiscard]] bool ok() const { return !error; }
 };
 
 using Callback = Function<void(Completion)>;

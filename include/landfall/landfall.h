@@ -184,9 +184,17 @@ LANDFALL_API landfall_code landfall_join(const landfall_options* options, landfa
 LANDFALL_API uint32_t landfall_generation(const landfall_node* node);
 LANDFALL_API landfall_code landfall_drain(const landfall_node* node, landfall_callback callback,
                                           void* context);
-/// Closes the node, whatever it returns. An error is the first failure among the sends that had no
-/// callback, unless a drain or an earlier close has reported it.
+/// Closes the node, whatever it returns. An error is the first failure among the sends and receives
+/// that had no callback, unless a drain or an earlier close has reported it. If the program drops
+/// the result, that failure stays unheard, and the process cannot end with status 0.
 LANDFALL_API landfall_code landfall_close(const landfall_node* node);
+// The macro makes that call in two halves. A compiler leaves out a pure call whose result is
+// unused, even when it does not optimize, so the second half runs only if the program uses the
+// result.
+LANDFALL_API const landfall_node* landfall_close_unheard(const landfall_node* node);
+LANDFALL_API __attribute__((__pure__, __nothrow__)) landfall_code landfall_hear_close(
+    const landfall_node* node);
+#define landfall_close(node) landfall_hear_close(landfall_close_unheard(node))
 /// Closes the node if it is open. Callbacks that are still queued must not use it afterwards.
 /// It ends the process if `landfall_close` would return an error now.
 LANDFALL_API void landfall_node_free(landfall_node* node);

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "landfall/channel.hpp"
+#include "landfall/closed.hpp"
 #include "landfall/idle_wait.hpp"
 #include "landfall/options.hpp"
 #include "landfall/peer_event.hpp"
@@ -80,9 +81,10 @@ class LANDFALL_API Node : public Channel {
   /// Ends pending operations with `closed`, tells the peers, and returns when every completion is
   /// in the ready queue. It waits for no callback, so a callback may call it.
   ///
-  /// Returns the first failure among the sends that had no callback, unless a drain or an earlier
-  /// `close` has reported it.
-  Error close() const;  // NOLINT(modernize-use-nodiscard): sends with callbacks leave it nothing
+  /// Returns the first failure among the sends and receives that had no callback, unless the
+  /// program has heard of it from a drain or an earlier `close`. If the program never looks at the
+  /// result, that failure stays unheard, and the process cannot end with status 0.
+  Closed close() const;  // NOLINT(modernize-use-nodiscard): dropping it loses nothing
 
  private:
   explicit Node(std::shared_ptr<detail::Core> core);

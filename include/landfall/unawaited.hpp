@@ -13,9 +13,6 @@ namespace landfall {
 /// For a callback that only stores its failure. That counts as unheard until the result, which may
 /// be empty, is destroyed. Calling the result leaves the failure to a drain, `close` or the exit.
 LANDFALL_API Function<void()> keep_unheard(const Error& failure);
-/// Call it before `keep_unheard`. It is true for a send or a collective, and false for a receive,
-/// whose failure only a drain reports once it is left.
-LANDFALL_API bool close_reports_this_failure();
 
 namespace detail {
 

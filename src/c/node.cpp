@@ -39,11 +39,18 @@ landfall_code landfall_drain(const landfall_node* node, landfall_callback callba
   return guarded([&] { unwrap(node).drain(to_callback(callback, context)); });
 }
 
-landfall_code landfall_close(const landfall_node* node) {
+landfall_code(landfall_close)(const landfall_node* node) {
   return guarded([&] {
     if (const Error error = unwrap(node).close()) throw Exception(error.code, error.message);
   });
 }
+
+const landfall_node* landfall_close_unheard(const landfall_node* node) {
+  guarded([&] { unwrap(node).close(); });
+  return node;
+}
+
+landfall_code landfall_hear_close(const landfall_node* node) { return (landfall_close)(node); }
 
 landfall_code landfall_on_peer_event(const landfall_node* node, landfall_event_handler handler,
                                      void* context) {

@@ -6,10 +6,10 @@
 #include "landfall/view.hpp"
 #include "node/core.hpp"
 #include "node/exit_turn.hpp"
-#include "node/forwarding.hpp"
 #include "node/hold.hpp"
 #include "node/inner_posts.hpp"
 #include "node/unawaited.hpp"
+#include "protocol/base/forwarder.hpp"
 #include "protocol/base/resumer.hpp"
 #include "wire/checksum.hpp"
 
@@ -84,7 +84,6 @@ OperationId send(const Channel& channel, Rank destination, Tag tag,
                  std::span<const ConstBuffer> pieces, Callback callback, PostOptions options,
                  Extras extras) {
   Core& core = *Inside::core_of(channel);
-  bind_if_forwarding(core, callback);
   Draft send = allocate(Kind::send, callback, extras);
   address(*send, channel.id(), destination, tag, options);
   send->awaits_buffer = options.buffer_follows;
@@ -156,15 +155,18 @@ Callback begin_work(const Channel& channel, Callback callback, bool holds_drains
   static const std::atomic<bool> fails_with_the_node = true;
   if (alarm == nullptr) alarm = &fails_with_the_node;
   const auto awaited = protocol::Resumer::state_of(callback);
+  const std::uint64_t newest_forwarder = protocol::Forwarder::note_post(callback);
+  const bool may_forward = protocol::Forwarder::may_be_in(callback, newest_forwarder);
+  const bool is_listener = callback && !awaited && !protocol::Forwarder::may_be_in(callback, 0);
   const protocol::Hold terms{.borrows_buffer = true,
-                             .holds_drains = holds_drains,
+                             .holds_drains = holds_drains || may_forward,
                              .channel = channel.id(),
-                             .alarm = callback && !awaited ? nullptr : alarm,
+                             .alarm = is_listener ? nullptr : alarm,
                              .awaited = awaited};
   const std::thread::id sleeper = callback.sleeper();
   // The hold keeps the core.
   auto end_work = [hold = Hold(core, terms), &loop = core->loop, id = channel.id(), awaited,
-                   callback = std::move(callback)](Completion done) mutable {
+                   newest_forwarder, callback = std::move(callback)](Completion done) mutable {
     if (!callback) return hold.end(std::move(done.error));
     if (awaited && !done.ok()) {
       const protocol::AllocationScope scope(true);
@@ -174,15 +176,17 @@ Callback begin_work(const Channel& channel, Callback callback, bool holds_drains
           : awaited->keep(keep_as_a_send(loop.unheard_failures(), id, done.error));
     }
     // First, as for a plain post: the callback itself may wait for a drain.
-    if (done.ok() || !may_hand_back_a_failure(callback)) hold.end({});
+    const bool is_forwarded =
+        !done.ok() && protocol::Forwarder::may_be_in(callback, newest_forwarder);
+    const bool is_cancelled = done.error.code == ErrorCode::cancelled;
+    hold.end(is_forwarded && !is_cancelled ? done.error : Error());
     if (done.ok()) return callback(std::move(done));
     if (calls_for_next_view(done.error.code)) bootstrap::leave_note(bootstrap::Note::lost_a_peer);
     // A collective's failure can come with the success of its last step.
-    const bool may_be_kept = !awaited && done.error.code != ErrorCode::cancelled;
+    const bool may_be_kept = !awaited && !is_forwarded && !is_cancelled;
     tell_of_failure(
         may_be_kept ? untold_of(loop.unheard_failures(), done.error) : protocol::Untold(),
-        LeftTo::a_drain_or_the_end, id, [&] { callback(std::move(done)); });
-    hold.end({});
+        LeftTo::the_end_as_a_send, id, [&] { callback(std::move(done)); });
   };
   return Waking(sleeper, std::move(end_work));
 }
@@ -278,7 +282,6 @@ ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Call
   if (send == nullptr) return ErrorCode::no_room;
   detail::address(*send, id_, destination, tag, options);
   detail::set_copy(*send, record);
-  detail::bind_if_forwarding(*alive, callback);
   send->callback = std::move(callback);
   send->account = core_->copy_budget;
   send->on_completion = [](Operation& done) {

@@ -15,7 +15,6 @@
 #include "node/abort.hpp"
 #include "node/exit_check.hpp"
 #include "node/exit_turn.hpp"
-#include "node/forwarding.hpp"
 #include "node/keeper_relays.hpp"
 #include "node/unawaited.hpp"
 #include "os/affinity.hpp"
@@ -267,34 +266,36 @@ void Core::insist_on_no_unheard_failure() {
 }
 
 void Core::refuse(Callback callback, Completion result, ErrorCode code, std::string message,
-                  bool is_send) {
+                  Operation::Kind kind) {
   if (!callback) {
-    return command([cause = protocol::make_cause(code, "a post was refused: " + message), is_send](
-                       protocol::Engine& engine) { engine.ledger().note_refusal(cause, is_send); });
+    return command([cause = protocol::make_cause(code, "a post was refused: " + message),
+                    kind](protocol::Engine& engine) { engine.ledger().note_refusal(cause, kind); });
   }
   const auto alive = shared_from_this();
   const protocol::CauseRef cause = protocol::make_cause(code, message);
+  const bool is_send = kind == Operation::Kind::send;
+  const bool is_receive = kind == Operation::Kind::receive;
   const auto awaited = protocol::Resumer::state_of(callback);
   if (awaited) {
     const bool must_be_heard = is_send || protocol::is_more_than_an_ended_wait(code, 0);
     protocol::Untold held(loop.unheard_failures(), must_be_heard ? cause : nullptr);
-    awaited->keep(std::move(held).keep(cause, {{is_send ? 1U : 0U, cause}}));
+    awaited->keep(std::move(held).keep(
+        cause, {{is_send || is_receive ? 1U : 0U, cause, is_receive ? 1U : 0U}}));
   }
-  if (is_send) bind_if_forwarding(*this, callback);
-  if (protocol::Hold* const hold = protocol::Forwarder::wake_hold_of(callback)) {
-    hold->forwarded = cause;
-    command([hold](protocol::Engine& engine) { engine.ledger().open(*hold); });
-  }
+  const bool is_forwarded =
+      protocol::Forwarder::may_be_in(callback, protocol::Forwarder::note_post(callback));
+  if (is_forwarded) refuse({}, {}, code, message, kind);
+  LeftTo left_to = is_send ? LeftTo::the_end_as_a_send : LeftTo::a_drain;
+  if (is_receive) left_to = LeftTo::the_end_as_a_receive;
   protocol::Untold untold(loop.unheard_failures(), cause);
   result.error = {code, std::move(message)};
   result.delivery = Delivery::not_delivered;
   result.ready_at = Clock::now();
   queue->push(Batch(
       Job::from([callback = std::move(callback), result = std::move(result),
-                 untold = std::move(untold), is_kept = awaited != nullptr, is_send]() mutable {
+                 untold = std::move(untold), is_kept = awaited || is_forwarded, left_to]() mutable {
         if (is_kept) untold = {};
-        tell_of_failure(std::move(untold), is_send ? LeftTo::a_drain_or_the_end : LeftTo::a_drain,
-                        0, [&] { callback(std::move(result)); });
+        tell_of_failure(std::move(untold), left_to, 0, [&] { callback(std::move(result)); });
       })));
 }
 
@@ -315,6 +316,8 @@ Draft Core::allocate(Operation::Kind kind, Callback& callback) {
 bool Core::validate(Draft& operation, bool has_matched) {
   if (std::string fault = fault_in(*operation, size); !fault.empty())
     operation->failure = protocol::make_cause(ErrorCode::invalid_argument, std::move(fault));
+  if (const std::uint64_t newest = protocol::Forwarder::note_post(operation->callback))
+    operation->newest_forwarder = newest;
   if (!has_matched) refusals_.note_post(*operation, size);
   if (!operation->failure) return true;
   if (operation->kind != Operation::Kind::send && operation->kind != Operation::Kind::receive) {

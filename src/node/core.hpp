@@ -39,12 +39,12 @@ class Core : public std::enable_shared_from_this<Core> {
   void prepare_to_leave();
   /// Once it has closed, adds the collectives that are bound to fail to the unheard failures.
   void note_alarms();
-  /// Ends the process if a send has failed and the program has not been told.
+  /// Ends the process if a transfer has failed and the program has not been told.
   void insist_on_no_unheard_failure();
 
   /// Completes a post that the engine never sees. Without a callback, the next drain is told.
   void refuse(Callback callback, Completion result, ErrorCode code, std::string message,
-              bool is_send = false);
+              protocol::Operation::Kind kind = protocol::Operation::Kind::standing);
   /// If the process has too many pending, it comes with its `failure`.
   static Draft allocate(protocol::Operation::Kind kind, Callback& callback);
   /// Posts it, or refuses it if it has a `failure`, or its ranks or its buffers are not valid.

@@ -99,7 +99,7 @@ bool begin_to_close(Core& core) {
     core.loop.close_in_last_turn();
     core.loop.run_in_last_turn([](Engine& engine) { engine.sessions().begin_closing(); });
     core.loop.run_in_last_turn([](Engine& engine) {
-      engine.ledger().give_up_sends();
+      engine.ledger().give_up_transfers();
       engine.ledger().give_up_work();
     });
     return false;
@@ -116,17 +116,17 @@ bool begin_to_close(Core& core) {
 
 /// False if there are none.
 bool print(const UnheardFailures::Tally& failures, Rank rank) {
-  if (failures.sends == 0) return false;
+  if (failures.count == 0) return false;
   std::fprintf(stderr,
                "landfall[%u]: this process fails, since it never heard that %" PRIu64
-               " of its sends did. The first: %s. Wait for a drain before the node ends, or take "
-               "the error that close returns\n",
-               rank, failures.sends, failures.first->text.c_str());
+               " of its %s did. The first: %s. Wait for a drain before the node ends, or check "
+               "the result of close\n",
+               rank, failures.count, failures.kinds(), failures.first->text.c_str());
   return true;
 }
 
 bool print_untold(const Listed& node) {
-  const auto [count, latest] = node.unheard->untold();
+  const auto [count, latest, receives] = node.unheard->untold();
   if (count == 0) return false;
   std::fprintf(stderr,
                "landfall[%u]: this process fails, since it exited before a callback or co_await "
@@ -136,7 +136,7 @@ bool print_untold(const Listed& node) {
 }
 
 void await_callbacks(const std::vector<Listed>& nodes) {
-  const auto has_untold = [](const Listed& node) { return node.unheard->untold().sends > 0; };
+  const auto has_untold = [](const Listed& node) { return node.unheard->untold().count > 0; };
   for (int waited_ms = 0; waited_ms < longest_wait_for_callbacks_ms; ++waited_ms) {
     if (std::ranges::none_of(nodes, has_untold) && !are_others_reporting()) return;
     std::this_thread::sleep_for(1ms);

@@ -11,8 +11,8 @@ namespace landfall::detail {
 
 class Core;
 
-/// If the process exits with status 0, `core` is closed, and all of its sends must have succeeded
-/// or been reported. With any other status, it only stops.
+/// If the process exits with status 0, `core` is closed, and all of its transfers must have
+/// succeeded or been reported. With any other status, it only stops.
 void check_at_exit(const std::shared_ptr<Core>& core);
 std::vector<std::shared_ptr<Core>> living_cores();
 

@@ -79,11 +79,9 @@ void call_back_with_one_exit(protocol::Operation& operation) {
   if (operation.failure && calls_for_next_view(operation.failure->code))
     bootstrap::leave_note(bootstrap::Note::lost_a_peer);
   if (!operation.failure || !operation.callback) return protocol::Operation::call_back(operation);
-  // With no callback, a receive's failure would not end the process either.
-  const bool is_fatal =
-      operation.kind != protocol::Operation::Kind::receive && operation.untold.must_be_heard();
-  tell_of_failure(std::move(operation.untold),
-                  is_fatal ? LeftTo::a_drain_or_the_end : LeftTo::a_drain, operation.channel,
+  LeftTo left_to = operation.untold.must_be_heard() ? LeftTo::the_end_as_a_send : LeftTo::a_drain;
+  if (operation.kind == protocol::Operation::Kind::receive) left_to = LeftTo::the_end_as_a_receive;
+  tell_of_failure(std::move(operation.untold), left_to, operation.channel,
                   [&] { protocol::Operation::call_back(operation); });
 }
 

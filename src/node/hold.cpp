@@ -27,17 +27,14 @@ struct Hold::Entry final : net::Command {
 Hold::Hold(std::shared_ptr<Core> core, const protocol::Hold& terms)
     : core_(std::move(core)), entry_(new Entry) {
   entry_->beginning.hold = terms;
-  if (!terms.is_dormant) core_->loop.post(entry_->beginning);
+  core_->loop.post(entry_->beginning);
 }
-
-protocol::Hold& Hold::in_ledger() const { return entry_->beginning.hold; }
 
 Hold::Hold(Hold&& other) noexcept
     : core_(std::move(other.core_)), entry_(std::exchange(other.entry_, nullptr)) {}
 
 void Hold::end(Error unheard) {
   if (entry_ == nullptr) return;
-  if (in_ledger().is_dormant) return delete std::exchange(entry_, nullptr);
   entry_->unheard = std::move(unheard);
   core_->loop.post(*std::exchange(entry_, nullptr));
 }

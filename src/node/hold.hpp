@@ -24,9 +24,6 @@ class Hold {
   /// reports it, or else `close` or the exit status. Only the first call counts.
   void end(Error unheard);
 
-  /// It lasts until `end`.
-  [[nodiscard]] protocol::Hold& in_ledger() const;
-
  private:
   struct Entry;
 

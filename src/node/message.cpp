@@ -60,7 +60,8 @@ void Offer::accept_scatter(std::span<const MutableBuffer> pieces, Callback callb
                            PostOptions options) {
   if (id_ == OperationId::none) {
     return core_->refuse(std::move(callback), {.peer = source_, .tag = tag_},
-                         ErrorCode::invalid_argument, "the offer has been decided already");
+                         ErrorCode::invalid_argument, "the offer has been decided already",
+                         Operation::Kind::receive);
   }
   // The callback can destroy this offer and its node before the call returns, so a local offer
   // takes over. Its destructor rejects the message if the receive is refused, or if anything

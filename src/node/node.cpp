@@ -101,19 +101,21 @@ std::unique_ptr<IdleWait> Node::make_idle_wait() const {
   }
 }
 
-Error Node::close() const {
+Closed Node::close() const {
   const auto core = core_;  // One of the last callbacks may destroy this node.
   core->close();
   if (!core->loop.is_own_thread()) core->note_alarms();
-  const auto [sends, first] = core->loop.unheard_failures()->take();
-  if (sends == 0) return {};
-  Error error{first->code, first->text};
-  if (sends > 1) error.message += fmt::format(" (the first of {} sends that failed)", sends);
-  // A program that was written before `close` had a result ignores it.
-  core->command([text = "close returns an error: " + error.message](Engine& engine) {
-    engine.log(LogLevel::warning, text);
-  });
-  return error;
+  const protocol::AllocationScope scope(true);  // The failures would be lost with an exception.
+  const auto& unheard = core->loop.unheard_failures();
+  const protocol::UnheardFailures::Tally failures = unheard->take();
+  if (failures.count == 0) return Closed();
+  Error error{failures.first->code, failures.first->text};
+  if (failures.count > 1)
+    error.message +=
+        fmt::format(" (the first of {} {} that failed)", failures.count, failures.kinds());
+  return Closed(std::make_shared<detail::ErrorOfClose>(
+      std::move(error),
+      protocol::Untold(unheard, failures.first).keep(failures.first, {failures})));
 }
 
 }  // namespace landfall

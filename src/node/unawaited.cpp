@@ -31,7 +31,8 @@ Function<void()> keep(Teller& teller, const Error& failure) {
   const protocol::CauseRef cause = protocol::make_cause(failure.code, failure.message);
   protocol::UnheardFailures::Tally tally;
   if (teller.left_to != LeftTo::nobody)
-    tally = {teller.left_to == LeftTo::a_drain_or_the_end ? 1U : 0U, cause};
+    tally = {teller.left_to != LeftTo::a_drain ? 1U : 0U, cause,
+             teller.left_to == LeftTo::the_end_as_a_receive ? 1U : 0U};
   return std::move(teller.untold).keep(cause, {tally, protocol::view_of(teller.channel)});
 }
 
@@ -48,9 +49,16 @@ void tell_of_failure(protocol::Untold untold, LeftTo left_to, ChannelId channel,
   forget_origin();
 }
 
+void leave_unheard(const Error& failure) {
+  Teller* const origin = exchange_origin(nullptr);
+  if (origin == nullptr || !origin->untold) return;
+  if (origin->left_to == LeftTo::nobody) origin->left_to = LeftTo::the_end_as_a_send;
+  keep(*origin, failure)();
+}
+
 Function<void()> keep_as_a_send(std::shared_ptr<protocol::UnheardFailures> unheard,
                                 ChannelId channel, const Error& failure) {
-  Teller teller{untold_of(std::move(unheard), failure), LeftTo::a_drain_or_the_end, channel};
+  Teller teller{untold_of(std::move(unheard), failure), LeftTo::the_end_as_a_send, channel};
   return keep(teller, failure);
 }
 
@@ -71,10 +79,6 @@ using namespace detail;
 Function<void()> keep_unheard(const Error& failure) {
   Teller* const origin = exchange_origin(nullptr);
   return origin != nullptr && origin->untold ? keep(*origin, failure) : Function<void()>();
-}
-
-bool close_reports_this_failure() {
-  return origin_of_callback != nullptr && origin_of_callback->left_to == LeftTo::a_drain_or_the_end;
 }
 
 void disown(OperationId operation) noexcept try {

@@ -8,6 +8,10 @@
 namespace landfall::test {
 namespace {
 
+ErrorCode drain(const Node& node) {
+  return block_on([&](Callback done) { node.drain(std::move(done)); }).error.code;
+}
+
 TEST_F(OneTbb, FlowGraphWaitsForManyPendingReceives) {
   arena->execute([&] {
     tbb::flow::graph graph;
@@ -70,6 +74,7 @@ TEST_F(OneTbb, FlowGraphPassesOnFailures) {
   channel.revoke("no block will come");
   graph.wait_for_all();
   EXPECT_EQ(seen, ErrorCode::revoked);
+  EXPECT_EQ(drain(*node), ErrorCode::revoked);
 }
 
 TEST_F(OneTbb, ADrainReportsAFailedSendThatNoNodeOfTheGraphTakes) {
@@ -78,29 +83,49 @@ TEST_F(OneTbb, ADrainReportsAFailedSendThatNoNodeOfTheGraphTakes) {
   channel.receive(peer, 0, {}, [](const Completion&) {});
   send.try_put({peer, 0, outbox[0]});
   graph.wait_for_all();
-  EXPECT_EQ(block_on([](Callback done) { node->drain(std::move(done)); }).error.code,
-            ErrorCode::too_large);
+  EXPECT_EQ(drain(*node), ErrorCode::too_large);
 }
 
-/// A graph with one send that fails. The parameter says whether it uses a plain `put_into`.
-class OneTbbFailedSend : public OneTbb, public testing::WithParamInterface<bool> {
+TEST_F(OneTbb, ADrainReportsAFailedReceiveThatNoNodeOfTheGraphTakes) {
+  tbb::flow::graph graph;
+  onetbb::ReceiveNode receive(graph, channel);
+  receive.try_put({peer, 0, inbox[0]});
+  channel.revoke("no block will come");
+  graph.wait_for_all();
+  EXPECT_EQ(drain(*node), ErrorCode::revoked);
+}
+
+enum class Poster : std::uint8_t { transfer_node, put_into, wrapped_put_into };
+
+/// A graph with one transfer that fails. The parameters say how it is posted, and if it is a send.
+class OneTbbFailure : public OneTbb, public testing::WithParamInterface<std::tuple<Poster, bool>> {
  protected:
-  using Sender = tbb::flow::async_node<onetbb::Send, Completion>;
+  using Own = tbb::flow::async_node<int, Completion>;
 
   void post_with(std::initializer_list<tbb::flow::receiver<Completion>*> successors) {
-    Sender& sender = GetParam() ? plain_ : node_;
-    for (auto* const successor : successors) make_edge(sender, *successor);
+    for (auto* const successor : successors) {
+      make_edge(sends_, *successor);
+      make_edge(receives_, *successor);
+      make_edge(own_, *successor);
+    }
     check.try_put({});
     graph.wait_for_all();  // A graph forgets a cancel from before its first task.
-    sender.try_put({channel.rank(), 0, outbox[0]});
-    if (GetParam()) is_posted_.wait();
+    if (poster_ == Poster::transfer_node) {
+      is_send_ ? sends_.try_put(send_) : receives_.try_put(receive_);
+    } else {
+      own_.try_put(0);
+      is_posted_.wait();
+    }
   }
 
-  /// Returns what a drain then reports.
-  ErrorCode fail_the_send() {
-    channel.receive(channel.rank(), 0, {}, [](const Completion&) {});
+  /// Posts the other half. Exactly one drain must report the failure, whatever the graph does.
+  void expect_one_report() {
+    block_on([this](Callback done) {
+      is_send_ ? receive_.post(channel, std::move(done)) : send_.post(channel, std::move(done));
+    });
+    EXPECT_EQ(drain(*node), ErrorCode::too_large);
     graph.wait_for_all();
-    return block_on([](Callback done) { node->drain(std::move(done)); }).error.code;
+    EXPECT_EQ(drain(*node), ErrorCode::ok);
   }
 
   tbb::flow::graph graph;
@@ -109,22 +134,36 @@ class OneTbbFailedSend : public OneTbb, public testing::WithParamInterface<bool>
                                              [this](const Completion& done) { on_check(done); }};
 
  private:
+  void post(Own::gateway_type& gateway) {
+    Callback put = onetbb::put_into(gateway);
+    if (poster_ == Poster::wrapped_put_into)
+      put = [inner = std::move(put)](const Completion& done) mutable { inner(done); };
+    is_send_ ? send_.post(channel, std::move(put)) : receive_.post(channel, std::move(put));
+    is_posted_.count_down();
+  }
+
+  const Poster poster_ = std::get<Poster>(GetParam());
+  const bool is_send_ = std::get<bool>(GetParam());
+  const onetbb::Send send_{channel.rank(), 0, outbox[0]};
+  const onetbb::Receive receive_{channel.rank(), 0};
   std::latch is_posted_{1};
-  onetbb::SendNode node_{graph, channel};
-  Sender plain_{graph, tbb::flow::unlimited,
-                [this](const onetbb::Send& send, Sender::gateway_type& gateway) {
-                  send.post(channel, onetbb::put_into(gateway));
-                  is_posted_.count_down();
-                }};
+  onetbb::SendNode sends_{graph, channel};
+  onetbb::ReceiveNode receives_{graph, channel};
+  Own own_{graph, tbb::flow::unlimited, [this](int, Own::gateway_type& gateway) { post(gateway); }};
 };
 
-TEST_P(OneTbbFailedSend, GoesToADrainAfterACancel) {
-  post_with({&check});
-  graph.cancel();
-  EXPECT_EQ(fail_the_send(), ErrorCode::too_large);
+TEST_P(OneTbbFailure, GoesToADrainIfNoNodeTakesIt) {
+  post_with({});
+  expect_one_report();
 }
 
-TEST_P(OneTbbFailedSend, GoesToADrainIfACancelDropsTheTaskThatHasTakenIt) {
+TEST_P(OneTbbFailure, GoesToADrainAfterACancel) {
+  post_with({&check});
+  graph.cancel();
+  expect_one_report();
+}
+
+TEST_P(OneTbbFailure, GoesToADrainIfACancelDropsTheTaskThatHasTakenIt) {
   // A sequencer's body runs inside the put, before the other successor's task can start. It keeps
   // no copy, since it has had a message of that number.
   tbb::flow::sequencer_node<Completion> cancel(graph, [&](const Completion& done) {
@@ -135,72 +174,29 @@ TEST_P(OneTbbFailedSend, GoesToADrainIfACancelDropsTheTaskThatHasTakenIt) {
   ASSERT_TRUE(cancel.try_put({}) && cancel.try_get(first));
   post_with({&check, &cancel});
   on_check = [](const Completion&) { ADD_FAILURE() << "the task was not dropped"; };
-  EXPECT_EQ(fail_the_send(), ErrorCode::too_large);
+  expect_one_report();
 }
 
-TEST_P(OneTbbFailedSend, GoesToADrainIfItStaysInABufferOfACancelledGraph) {
-  auto buffer = std::make_unique<tbb::flow::queue_node<Completion>>(graph);
-  post_with({buffer.get()});
-  graph.cancel();
-  ErrorCode reported = fail_the_send();
-  if (GetParam()) {
-    buffer.reset();
-    reported = block_on([](Callback done) { node->drain(std::move(done)); }).error.code;
-  }
-  EXPECT_EQ(reported, ErrorCode::too_large);
+TEST_P(OneTbbFailure, GoesToADrainIfItStaysInABuffer) {
+  tbb::flow::queue_node<Completion> buffer(graph);
+  post_with({&buffer});
+  expect_one_report();
 }
 
-TEST_P(OneTbbFailedSend, IsHeardByANodeThatChecksItAndThenCancels) {
+TEST_P(OneTbbFailure, GoesToADrainAsWellAsToANodeThatChecksIt) {
   post_with({&check});
+  ErrorCode seen = ErrorCode::ok;
   on_check = [&](const Completion& done) {
-    if (!done.ok()) graph.cancel();
+    if (!done.ok()) seen = done.error.code;
   };
-  EXPECT_EQ(fail_the_send(), ErrorCode::ok);
-  EXPECT_TRUE(graph.is_cancelled());
-}
-
-TEST_P(OneTbbFailedSend, IsHeardByAnyNodeOfAGraphThatGoesOn) {
-  post_with({&check});
-  ErrorCode seen = ErrorCode::ok;
-  on_check = [&](const Completion& done) { seen = done.error.code; };
-  EXPECT_EQ(fail_the_send(), ErrorCode::ok);
+  expect_one_report();
   EXPECT_EQ(seen, ErrorCode::too_large);
 }
 
-TEST_P(OneTbbFailedSend, IsHeardBehindAnIndexer) {
-  using Indexer = tbb::flow::indexer_node<Completion>;
-  ErrorCode seen = ErrorCode::ok;
-  Indexer indexer(graph);
-  tbb::flow::function_node<Indexer::output_type> read(
-      graph, tbb::flow::serial,
-      [&](const Indexer::output_type& done) { seen = done.cast_to<Completion>().error.code; });
-  make_edge(indexer, read);
-  post_with({&tbb::flow::input_port<0>(indexer)});
-  EXPECT_EQ(fail_the_send(), ErrorCode::ok);
-  EXPECT_EQ(seen, ErrorCode::too_large);
-}
-
-TEST_F(OneTbb, AFailedSendThatOutlivesItsGraphGoesToADrainOnlyAfterACancel) {
-  for (const bool cancels : {false, true}) {
-    Completion stored;
-    {
-      tbb::flow::graph graph;
-      onetbb::SendNode send(graph, channel);
-      tbb::flow::queue_node<Completion> buffer(graph);
-      make_edge(send, buffer);
-      send.try_put({channel.rank(), 0, outbox[0]});
-      channel.receive(channel.rank(), 0, {}, [](const Completion&) {});
-      graph.wait_for_all();
-      ASSERT_TRUE(buffer.try_get(stored));
-      if (cancels) graph.cancel();
-      graph.reset();
-    }
-    EXPECT_EQ(std::exchange(stored, {}).error.code, ErrorCode::too_large);
-    EXPECT_EQ(block_on([](Callback done) { node->drain(std::move(done)); }).ok(), !cancels);
-  }
-}
-
-INSTANTIATE_TEST_SUITE_P(PlainPutInto, OneTbbFailedSend, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Any, OneTbbFailure,
+                         testing::Combine(testing::Values(Poster::transfer_node, Poster::put_into,
+                                                          Poster::wrapped_put_into),
+                                          testing::Bool()));
 
 TEST_F(OneTbb, FlowGraphDoesNotWaitForACallbackThatWasRefused) {
   using Sender = tbb::flow::async_node<int, Completion>;

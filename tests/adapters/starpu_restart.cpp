@@ -49,7 +49,8 @@ TEST(StarPuRestart, AReceiveSubmittedBeforeACrashFails) {
   ASSERT_EQ(outcome, ErrorCode::peer_lost);
   block_on_success([&](Callback done) { node.receive(0, 0, block, std::move(done)); });
   EXPECT_EQ(block[0], 222);
-  node.close();  // The first process of rank 0 may have died before it confirmed the record.
+  // The first process of rank 0 may have died before it confirmed the record.
+  std::ignore = Error(node.close());
 }
 
 }  // namespace

@@ -1,12 +1,15 @@
-// A send that fails without a callback is reported by a drain, by close, or by the exit status.
+// A transfer that fails without a callback is reported by a drain, by close, or by the exit status.
 
+#include <fmt/format.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <cstdlib>
+#include <sstream>
 #include <thread>
 
 #include "landfall/coroutine.hpp"
+#include "landfall/forwarding.hpp"
 #include "landfall/landfall.h"
 #include "tests/support/nodes.hpp"
 #include "tests/support/transfer.hpp"
@@ -42,7 +45,7 @@ TEST(UnheardFailure, KeepsItsCauseUntilClose) {
   EXPECT_EQ(nodes[0].close().code, ErrorCode::too_large);
 }
 
-TEST(UnheardFailure, IsNoneThatACallbackOrADrainHasOrThatOfAReceive) {
+TEST(UnheardFailure, IsNoneThatACallbackOrADrainHas) {
   Nodes nodes(2);
   nodes[0].send(99, tag, {}, {});
   EXPECT_THAT(drain(nodes[0]), FailedWith(ErrorCode::invalid_argument));
@@ -50,7 +53,6 @@ TEST(UnheardFailure, IsNoneThatACallbackOrADrainHasOrThatOfAReceive) {
   const Completions drained;
   nodes[0].drain(drained);
   const Transfer sent = send(nodes[0], 1, tag, {});
-  nodes[0].receive(1, tag, {}, {});
   EXPECT_FALSE(nodes[0].close());
   EXPECT_FALSE(drained.next().ok() || sent.wait().ok());
 }
@@ -66,6 +68,143 @@ TEST(UnheardFailure, IsNotTakenByADrainThatWasPostedBeforeItsSend) {
   EXPECT_EQ(nodes[0].close().code, ErrorCode::invalid_argument);
 }
 
+TEST(UnheardFailure, StaysUnheardUntilTheProgramLooksAtTheResultOfClose) {
+  using Look = std::function<bool(const Node&)>;
+  const auto is_failure = [](const Error& error) { return error.code == ErrorCode::closed; };
+  const auto names_the_tag = [](const std::string& text) {
+    return text.find("tag 7") < text.size();
+  };
+  const std::vector<Look> looks{
+      [](const Node& node) { return static_cast<bool>(node.close()); },
+      [](const Node& node) { return node.close().code == ErrorCode::closed; },
+      [](const Node& node) { return static_cast<int>(node.close().code) != 0; },
+      [](const Node& node) { return name_of(node.close().code) == "closed"; },
+      [](const Node& node) { return !node.close().message.empty(); },
+      [](const Node& node) { return node.close().message != ""; },
+      [](const Node& node) { return !Completion{node.close()}.ok(); },
+      [&](const Node& node) { return is_failure(node.close()); },
+      [&](const Node& node) { return is_failure(node.size() == 1 ? node.close() : Error()); },
+      [&](const Node& node) { return names_the_tag(node.close().message); },
+      [&](const Node& node) { return names_the_tag("(" + node.close().message + ")"); },
+      [&](const Node& node) { return names_the_tag(node.close().message + "."); },
+      [&](const Node& node) { return names_the_tag(fmt::format("{}", node.close().message)); },
+      [&](const Node& node) {
+        return names_the_tag((std::ostringstream() << node.close().message).str());
+      },
+      [](const Node& node) {
+        const auto [code, message] = node.close();
+        return code == ErrorCode::closed;
+      },
+      [](const Node& node) {
+        auto result = node.close();
+        const bool has_failed = !!result;
+        result = Error();
+        return has_failed && !result;
+      }};
+  Nodes nodes(1);
+  for (const Look& look : looks) {
+    SCOPED_TRACE(&look - looks.data());
+    send_records(nodes[0], 0);
+    nodes[0].close();
+    std::ignore = nodes[0].close();
+    { [[maybe_unused]] const auto unread = nodes[0].close(); }
+    EXPECT_TRUE(look(nodes[0]));
+    EXPECT_FALSE(nodes[0].close());
+  }
+}
+
+TEST(UnheardFailure, OfAReceiveIsReturnedByClose) {
+  Nodes nodes(2);
+  nodes[0].receive(1, tag, {}, {});
+  EXPECT_THAT(send(nodes[1], 0, tag, pattern(12)).wait(), FailedWith(ErrorCode::too_large));
+  nodes[0].channel(1).receive(1, tag, {}, {});
+  nodes[0].channel(1).revoke("no block will come");
+  std::ignore = async_receive(nodes[0], 1, tag + 1, {});
+  nodes[0].receive(1, tag + 2, {}, {});
+  const Error error = nodes[0].close();
+  EXPECT_EQ(error.code, ErrorCode::too_large);
+  EXPECT_THAT(error.message, HasSubstr("first of 4 receives"));
+}
+
+TEST(UnheardFailure, IsNoneOfAReceiveThatADrainHasReported) {
+  Nodes nodes(2);
+  nodes[0].receive(1, tag, {}, {});
+  nodes[0].receive(99, tag, {}, {});
+  nodes[1].close();
+  EXPECT_FALSE(drain(nodes[0]).ok());
+  EXPECT_THAT(drain(nodes[0]), Succeeded());
+  EXPECT_FALSE(nodes[0].close());
+}
+
+TEST(UnheardFailure, IsNoneOfAReceiveThatTheProgramHasCancelledEvenTooLate) {
+  Nodes nodes(2);
+  const OperationId first = nodes[0].receive(0, tag, {}, {});
+  const OperationId second = nodes[0].receive(0, tag, {}, {});
+  const OperationId spare = nodes[0].receive(1, tag + 1, {}, {});
+  const Transfer behind = receive(nodes[0], 1, tag + 1, 0);
+  nodes[1].close();
+  EXPECT_THAT(behind.wait(), FailedWith(ErrorCode::peer_left));
+  for (const OperationId id : {first, second, spare}) nodes[0].cancel(id);
+  EXPECT_FALSE(nodes[0].close());
+}
+
+TEST(UnheardFailure, OfAReceiveIsNotTakenByAnEarlierDrain) {
+  Nodes nodes(1);
+  const Transfer received = receive(nodes[0], 0, tag, 0);
+  const Completions drained;
+  nodes[0].drain(drained);
+  nodes[0].channel(1).receive(0, tag, {}, {});
+  nodes[0].channel(1).revoke("no block will come");
+  nodes[0].cancel(received.id());
+  EXPECT_THAT(drained.next(), Succeeded());
+  EXPECT_EQ(nodes[0].close().code, ErrorCode::revoked);
+}
+
+TEST(UnheardFailure, ThatIsForwardedGoesToOneDrainWithoutWaitingForTheCallback) {
+  using Post = std::function<void(const Node&, Callback)>;
+  const std::vector<Post> posts{
+      [](const Node& node, Callback then) { node.send(99, tag, {}, std::move(then)); },
+      [](const Node& node, Callback then) { node.receive(99, tag, {}, std::move(then)); },
+      [](const Node& node, Callback then) {
+        EXPECT_EQ(node.send_copy(99, tag, {}, std::move(then)), ErrorCode::ok);
+      },
+      [](const Node& node, Callback then) {
+        node.collectives().multicast(0, max_multicast_tag + 1, {}, std::move(then));
+      }};
+  Nodes nodes(1, {}, /*workers=*/2);
+  for (const Post& post : posts) {
+    for (const bool is_wrapped : {false, true}) {
+      SCOPED_TRACE(fmt::format("post {}, wrapped: {}", &post - posts.data(), is_wrapped));
+      const Inbox<bool> may_go_on;
+      const Completions forwarded;
+      Callback callback = forwarding([=](const Completion& done) {
+        may_go_on.next();
+        forwarded(done);
+      });
+      if (is_wrapped)
+        callback = [inner = std::move(callback)](const Completion& done) mutable { inner(done); };
+      post(nodes[0], std::move(callback));
+      EXPECT_THAT(drain(nodes[0]), FailedWith(ErrorCode::invalid_argument));
+      may_go_on(true);
+      EXPECT_THAT(forwarded.next(), FailedWith(ErrorCode::invalid_argument));
+      EXPECT_THAT(drain(nodes[0]), Succeeded());
+    }
+  }
+  EXPECT_FALSE(nodes[0].close());
+}
+
+TEST(UnheardFailure, IsNoneOfACallbackThatCannotContainAForwardingOne) {
+  Nodes nodes(1);
+  const auto ignore = [](const Completion&) {};
+  const OperationId direct = nodes[0].receive(0, tag, {}, forwarding(ignore));
+  const Transfer earlier = send(nodes[0].channel(1), 0, tag, {});
+  const Callback later = forwarding(ignore);
+  nodes[0].channel(1).revoke("it is over");
+  EXPECT_THAT(earlier.wait(), FailedWith(ErrorCode::revoked));
+  nodes[0].cancel(direct);
+  EXPECT_THAT(drain(nodes[0]), Succeeded());
+}
+
 TEST(UnheardFailure, IsReturnedInC) {
   landfall_queue* pool = nullptr;
   landfall_node* node = nullptr;
@@ -77,6 +216,8 @@ TEST(UnheardFailure, IsReturnedInC) {
   EXPECT_EQ(
       landfall_send_copy(landfall_node_channel(node), 0, tag, "x", 1, nullptr, nullptr, nullptr),
       landfall_ok);
+  landfall_close(node);
+  (void)landfall_close(node);
   EXPECT_EQ(landfall_close(node), landfall_closed);
   EXPECT_THAT(landfall_last_error(), HasSubstr("tag 7"));
   EXPECT_EQ(landfall_close(node), landfall_ok);
@@ -235,6 +376,54 @@ TEST_F(UnheardFailureDeathTest, EndsTheProcessWhenTheNodeIsDestroyed) {
   });
 }
 
+TEST_F(UnheardFailureDeathTest, IsThatOfACloseWhoseResultNobodyLooksAt) {
+  expect_end(failed, "3 of its sends.*tag 7", [](Node& node) {
+    send_records(node, 0);
+    node.close();
+  });
+  for (const int status : {0, 3}) {
+    expect_end(status == 0 ? failed : status, "", [status](Node& node) {
+      send_records(node, 0);
+      node.close();
+      call_exit(status);
+    });
+  }
+  expect_end(failed, "tag 7", [](Node& node) {
+    send_records(node, 0);
+    [[maybe_unused]] const auto unread = node.close();
+    call_exit(0);
+  });
+  expect_end(failed, "tag 7", [](Node& node) {
+    send_records(node, 0);
+    [[maybe_unused]] const auto outlives_its_node = Node(std::move(node)).close();
+  });
+}
+
+TEST_F(UnheardFailureDeathTest, IsNoneOnceTheProgramHasCheckedTheResultOfClose) {
+  expect_end(0, "^$", [](Node& node) {
+    send_records(node, 0);
+    if (const auto result = node.close()) call_exit(0);
+    call_exit(1);
+  });
+}
+
+TEST_F(UnheardFailureDeathTest, IsThatOfAReceiveWithNoCallback) {
+  for (const bool exits : {false, true}) {
+    expect_end(failed, "1 of its receives.*tag 7", [exits](Node& node) {
+      node.receive(0, tag, {}, {});
+      if (exits) call_exit(0);
+    });
+  }
+}
+
+TEST_F(UnheardFailureDeathTest, IsNoneOfAReceiveThatIsStillAwaitedAtExit) {
+  expect_end(0, "^$", [](Node& node) {
+    const Pending held = async_receive(node, 0, tag, {});
+    node.receive(0, tag, {}, [](const Completion&) {});
+    call_exit(0);
+  });
+}
+
 TEST_F(UnheardFailureDeathTest, EndsTheProcessWhenAChannelThatOutlivedItsNodeIsDestroyed) {
   expect_end(failed, "closed", [](Node& node) {
     const Channel channel = Node(std::move(node)).channel(1);
@@ -262,7 +451,7 @@ TEST_F(UnheardFailureDeathTest, FailsAnExitThatACallbackOrADrainWouldComeTooLate
     call_exit(0);
   });
   expect_end(failed, "no rank 99", [](Node& node) {
-    node.receive(0, tag, {}, {});
+    node.receive(0, tag, {}, [](const Completion&) {});
     node.send(99, tag, {}, {});
     node.drain([](const Completion&) {});
     call_exit(0);

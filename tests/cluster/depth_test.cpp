@@ -127,7 +127,6 @@ class Depth : public testing::TestWithParam<Size> {
         others(bench);
       }
       job.await("over");
-      node.close();  // Some sends without a callback are never received.
     });
     if (direct) direct();
     job.await("over");
@@ -526,7 +525,6 @@ TEST(Turns, TakeOnlyAPartOfAFullWindowOfSmallFrames) {
       job.mark("sent");
       catch_up(node, 0);
       job.await("over");
-      node.close();  // Its sends are never received.
       return;
     }
     // Each look asks for the next, so at most two turns lie between them.

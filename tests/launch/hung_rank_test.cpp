@@ -19,7 +19,7 @@ void be_a_rank() {
   node.on_peer_event([](const PeerEvent& event) {
     if (event.kind == PeerEvent::Kind::ready) replaced.set_value();
   });
-  node.receive(1, 0, std::span<std::byte>{}, {});
+  node.receive(1, 0, std::span<std::byte>{}, [](const Completion&) {});
   EXPECT_EQ(replaced.get_future().wait_for(patience), std::future_status::ready);
 }
 
@@ -70,7 +70,7 @@ TEST_F(RunCommand, ReplacesARestartThatStopsUnderItsScriptBeforeItJoins) {
     if (options.rank == 1 && exists(work / "1.0") && create_directory(work / "stopped"))
       std::raise(SIGSTOP);
     const Node node = Node::join(options, pool);
-    if (node.rank() == 0) node.receive(1, 0, std::span<std::byte>{}, {});
+    if (node.rank() == 0) node.receive(1, 0, std::span<std::byte>{}, [](const Completion&) {});
     create_directory(work /
                      (std::to_string(node.rank()) + '.' + std::to_string(node.generation())));
     if (node.rank() == 1 && node.generation() == 0 &&

@@ -51,7 +51,7 @@ class RemoteRank : public RunOnHosts {
     node.on_peer_event([&](const PeerEvent& event) {
       if (event.kind == PeerEvent::Kind::ready) replaced.set_value();
     });
-    node.receive(1, 0, std::span<std::byte>{}, {});
+    node.receive(1, 0, std::span<std::byte>{}, [](const Completion&) {});
     return replaced.get_future().wait_for(patience) == std::future_status::ready ? 0 : 1;
   }
 

@@ -20,7 +20,7 @@ Nodes::Nodes(Rank size, Configure configure, unsigned workers, std::map<Rank, Re
 
 Nodes::~Nodes() {
   for (std::optional<Node>& node : nodes_) {
-    if (node) node->close();
+    if (node) std::ignore = Error(node->close());  // A test may leave transfers pending.
     node.reset();
   }
 }

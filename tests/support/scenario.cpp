@@ -89,7 +89,7 @@ void Scenario::start(const std::function<void(Node&)>& body) {
   start_unjoined([&](const Options& options, ReadyQueue& queue) {
     Node node = Node::join(options, queue);
     body(node);
-    node.close();  // A test may leave sends without a callback pending.
+    std::ignore = Error(node.close());  // A test may leave transfers without a callback pending.
   });
 }
 

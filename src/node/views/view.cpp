@@ -85,7 +85,7 @@ void View::commit(Commit commit, Callback callback) const {
   core->refuse(std::move(callback), {}, ErrorCode::invalid_argument,
                fmt::format("a commit's note has {} bytes at most, not {}", max_commit_note_bytes,
                            commit.note.size()),
-               /*is_send=*/true);
+               protocol::Operation::Kind::send);
 }
 
 }  // namespace landfall

@@ -33,6 +33,22 @@ bool must_be_heard(const Operation& operation) {
   return is_more_than_an_ended_wait(operation.failure->code, operation.channel);
 }
 
+bool is_transfer(Kind kind) { return kind == Kind::send || kind == Kind::receive; }
+
+/// Whether a cancel that names the operation, even one that comes too late, excuses its failure. A
+/// program that cancels a spare receive cannot help it if the source has left a moment before.
+bool is_excusable(const Operation& operation) {
+  return operation.failure->code == ErrorCode::cancelled || !must_be_heard(operation);
+}
+
+/// Whether the program learns of the operation's failure from its callback, once that runs.
+bool has_listener(const Operation& operation) {
+  if (!operation.callback || operation.callback.target<Disowned>() != nullptr) return false;
+  if (!operation.by_age.is_linked() || operation.is_in_collective()) return true;
+  if (const auto awaited = Resumer::state_of(operation.callback)) return !awaited->is_dropped();
+  return !Forwarder::may_be_in(operation.callback, operation.newest_forwarder);
+}
+
 bool is_dropped(const Hold& hold) { return hold.awaited && hold.awaited->is_dropped(); }
 
 }  // namespace
@@ -87,47 +103,46 @@ void Ledger::complete(Operation& operation) {
 void Ledger::note_failure(Operation& operation) {
   const std::uint64_t view = view_of(operation.channel);
   if (operation.is_hidden() || (view != 0 && view < present_view_)) return;
-  bool has_listener = static_cast<bool>(operation.callback);
-  if (const auto awaited = Resumer::state_of(operation.callback);
-      awaited && operation.by_age.is_linked()) {
-    if (operation.failure->code == ErrorCode::cancelled ||
-        (is_reporting_ && !awaited->is_dropped()))
-      return awaited->keep(keep_failure_of(operation));
-    has_listener = false;
-  } else if (operation.callback.target<Disowned>() != nullptr) {
-    if (operation.failure->code == ErrorCode::cancelled) {
-      if (Function<void()> leave = keep_failure_of(operation)) leave();
-      return;
+  const bool is_cancelled = operation.failure->code == ErrorCode::cancelled;
+  if (has_listener(operation)) {
+    const auto awaited = Resumer::state_of(operation.callback);
+    if (awaited && operation.by_age.is_linked() && (is_reporting_ || is_cancelled)) {
+      awaited->keep(keep_failure_of(operation));
+    } else if (is_reporting_) {
+      operation.untold = untold_of(operation);
+    } else if (operation.kind == Kind::send) {
+      note_unheard(operation, *operation.failure);
     }
-    has_listener = false;
+    return;
   }
-  if (!has_listener && operation.by_age.is_linked()) {
+  if (!operation.by_age.is_linked()) return;
+  if (!is_cancelled || !operation.callback) {
     if (CauseRef& error = error_of_drain_after(operation.order, view != 0); !error)
       error = failure_of(operation, *operation.failure);
   }
-  if (has_listener && is_reporting_) {
-    operation.untold = untold_of(operation, operation.failure);
-    if (Hold* const hold = Forwarder::wake_hold_of(operation.callback))
-      open_in_place_of(operation, *hold);
-  } else if (operation.kind == Kind::send) {
-    note_unheard(operation, *operation.failure);
-  }
+  if (!is_excusable(operation) || (!operation.callback && operation.kind == Kind::send))
+    return note_unheard(operation, *operation.failure);
+  if (Function<void()> leave = keep_failure_of(operation)) leave();
 }
 
-Untold Ledger::untold_of(const Operation& operation, const CauseRef& cause) const {
+Untold Ledger::untold_of(const Operation& operation) const {
   const bool is_cancelled = operation.failure->code == ErrorCode::cancelled;
   // Whoever cancels an operation and then walks away has no question left.
   if (is_cancelled && operation.is_named_in_cancel) return {};
-  if (operation.kind != Kind::send && operation.kind != Kind::receive) return {};
-  return {unheard_, must_be_heard(operation) ? cause : nullptr, is_cancelled ? operation.id : 0};
+  if (!is_transfer(operation.kind)) return {};
+  return {unheard_, must_be_heard(operation) ? operation.failure : nullptr,
+          is_cancelled ? operation.id : 0};
 }
 
 Function<void()> Ledger::keep_failure_of(const Operation& operation) const {
   const CauseRef cause = failure_of(operation, *operation.failure);
-  Untold untold = untold_of(operation, cause);
-  if (!untold) return {};
+  if (is_excusable(operation) && operation.is_named_in_cancel) return {};
+  Untold untold(unheard_, must_be_heard(operation) ? cause : nullptr,
+                is_excusable(operation) ? operation.id : 0);
   return std::move(untold).keep(
-      cause, {{operation.kind == Kind::send ? 1U : 0U, cause}, view_of(operation.channel)});
+      cause, {.tally = {1, cause, operation.kind == Kind::receive ? 1U : 0U},
+              .view = view_of(operation.channel),
+              .first_drain = drains_completed_ + drains_before(operation.order)});
 }
 
 void Ledger::refuse(Operation& operation) {
@@ -145,6 +160,7 @@ void Ledger::complete_early(Operation& operation, CauseRef failure) {
   report.header = operation.header;
   report.label = operation.label;
   report.callback = std::exchange(operation.callback, {});
+  report.newest_forwarder = operation.newest_forwarder;
   report.revoke_on_close = std::exchange(operation.revoke_on_close, false);
   report.on_completion = operation.on_completion;
   report.failure = std::move(failure);
@@ -167,31 +183,6 @@ void Ledger::open(Hold& hold) {
   (hold.borrows_buffer ? holds_with_buffers_ : holds_).push_back(hold);
 }
 
-void Ledger::open_in_place_of(const Operation& send, Hold& hold) {
-  hold.order = send.order;
-  hold.forwarded = failure_of(send, *send.failure);
-  // Holds need no order among those between the same two drains.
-  const std::size_t drains = drains_before(hold.order);
-  if (drains == drains_.size()) return holds_.push_back(hold);
-  const auto is_no_earlier = [&](const Hold& other) {
-    return drains_before(other.order) >= drains;
-  };
-  holds_.insert(std::ranges::find_if(holds_, is_no_earlier), hold);
-}
-
-void Ledger::pass_forwarders_for(std::span<const std::thread::id> sleepers) {
-  std::uint64_t last = 0;
-  for (const Operation* const drain : drains_) {
-    if (has_any_before(pending_, *drain)) break;
-    if (std::ranges::count(sleepers, drain->sleeper()) > 0) last = drain->order;
-  }
-  holds_.remove_if([&](const Hold& hold) {
-    if (!hold.forwarded || hold.order >= last) return false;
-    if (CauseRef& error = error_of_drain_after(hold.order); !error) error = hold.forwarded;
-    return true;
-  });
-}
-
 void Ledger::complete(Hold& hold, const CauseRef& unheard) {
   hold.by_age.unlink();
   if (!unheard || hold.is_reported) return;
@@ -199,21 +190,25 @@ void Ledger::complete(Hold& hold, const CauseRef& unheard) {
                 [&] { return unheard; });
 }
 
-void Ledger::note_refusal(const CauseRef& cause, bool is_send) {
+void Ledger::note_refusal(const CauseRef& cause, Kind kind) {
   if (!unreported_) unreported_ = cause;
-  if (is_send) unheard_->add(drains_completed_ + drains_.size(), 0, [&] { return cause; });
+  if (is_transfer(kind))
+    unheard_->add(
+        drains_completed_ + drains_.size(), 0, [&] { return cause; }, kind == Kind::receive);
 }
 
-void Ledger::note_unheard(const Operation& send, const Cause& cause) {
-  unheard_->add(drains_completed_ + drains_before(send.order), view_of(send.channel),
-                [&] { return failure_of(send, cause); });
+void Ledger::note_unheard(const Operation& transfer, const Cause& cause) {
+  unheard_->add(
+      drains_completed_ + drains_before(transfer.order), view_of(transfer.channel),
+      [&] { return failure_of(transfer, cause); }, transfer.kind == Kind::receive);
 }
 
-void Ledger::give_up_sends() {
+void Ledger::give_up_transfers() {
   const Cause exited{ErrorCode::closed, "the process exited while it was pending"};
   for (const Operation& operation : pending_) {
     const bool has_succeeded = operation.stage == Operation::Stage::decided && !operation.failure;
-    if (operation.kind == Kind::send && !has_succeeded) note_unheard(operation, exited);
+    if (!has_succeeded && (operation.kind == Kind::send || !has_listener(operation)))
+      note_unheard(operation, exited);
   }
 }
 

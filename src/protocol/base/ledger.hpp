@@ -2,8 +2,6 @@
 
 #include <deque>
 #include <map>
-#include <span>
-#include <thread>
 #include <vector>
 
 #include "protocol/base/gap_observer.hpp"
@@ -32,15 +30,13 @@ struct Hold {
   /// Of its `Pending`. Once that is dropped, the work counts as having no callback.
   std::shared_ptr<const detail::Awaited> awaited{};
   bool is_reported = false;
-  bool is_dormant = false;  ///< It is opened only if the send of its `Forwarder` fails.
-  CauseRef forwarded{};     ///< That failure.
   ListHook by_age{};
 };
 
 /// Every operation enters and leaves through here, which is why each completes exactly once.
 ///
 /// A failure that no callback hears belongs to the first drain after the call that accepted it.
-/// Until that drain completes, the failure of a send or a hold is also among the `unheard`.
+/// Until that drain completes, the failure of a transfer or a hold is also among the `unheard`.
 class Ledger {
  public:
   using AgeList = List<Operation, &Operation::by_age>;
@@ -66,7 +62,7 @@ class Ledger {
   /// `unheard` is its failure, if it has one that no callback was told of.
   void complete(Hold& hold, const CauseRef& unheard);
   /// For a post that was refused before it became an operation, and had no callback.
-  void note_refusal(const CauseRef& cause, bool is_send = false);
+  void note_refusal(const CauseRef& cause, Operation::Kind kind = Operation::Kind::standing);
   /// The program has gone on to that view, so it has heard that the earlier ones have failed.
   void excuse_views_before(std::uint64_t view);
   /// Any thread may use these.
@@ -79,13 +75,11 @@ class Ledger {
   /// For `close`, which cannot wait for a worker to end them: adds each hold whose alarm is set,
   /// unless a drain waits for it.
   void note_alarms();
-  /// Adds to the `unheard` each pending send that is not known to have succeeded.
-  void give_up_sends();
+  /// Adds to the `unheard` each pending send that is not known to have succeeded, and each such
+  /// receive that has no listener.
+  void give_up_transfers();
   /// No post can succeed any more, so drains fail with `cause` rather than wait for a hold.
   void give_up_holds(const CauseRef& cause) { holds_end_ = cause; }
-  /// Drains that these threads sleep for stop waiting for each `Forwarder` whose send has failed.
-  /// The first drain after that send reports the failure.
-  void pass_forwarders_for(std::span<const std::thread::id> sleepers);
   /// Completes some of the drains that have nothing left to wait for.
   void complete_drains();
   [[nodiscard]] bool has_due_drains() const;
@@ -142,11 +136,10 @@ class Ledger {
   void run_jobs_at_once(EngineHost& host);
   /// Of the pending drains.
   [[nodiscard]] std::size_t drains_before(std::uint64_t order) const;
-  void note_unheard(const Operation& send, const Cause& cause);
-  void open_in_place_of(const Operation& send, Hold& hold);
+  void note_unheard(const Operation& transfer, const Cause& cause);
   void note_failure(Operation& operation);
   // These are empty if nobody need hear of the operation's failure.
-  [[nodiscard]] Untold untold_of(const Operation& operation, const CauseRef& cause) const;
+  [[nodiscard]] Untold untold_of(const Operation& operation) const;
   [[nodiscard]] Function<void()> keep_failure_of(const Operation& operation) const;
   CauseRef& error_of_drain_after(std::uint64_t order, bool is_in_a_view = false);
 

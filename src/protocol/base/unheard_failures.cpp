@@ -7,8 +7,9 @@ namespace landfall::protocol {
 namespace {
 
 void merge(UnheardFailures::Tally& all, const UnheardFailures::Tally& more) {
-  all.sends += more.sends;
-  if (!all.first || (more.sends > 0 && all.sends == more.sends)) all.first = more.first;
+  all.count += more.count;
+  all.receives += more.receives;
+  if (!all.first || (more.count > 0 && all.count == more.count)) all.first = more.first;
 }
 
 }  // namespace
@@ -21,9 +22,13 @@ bool UnheardFailures::report_by(std::uint64_t drain, CauseRef& failure) {
       if (const auto entry = by_drain_.extract({number, is_in_a_view})) merge(all, entry.mapped());
     }
   }
-  for (const auto& [id, kept] : std::exchange(left_excusables_, {})) merge(all, kept.tally);
+  std::erase_if(left_excusables_, [&](const auto& entry) {
+    const bool is_due = entry.second.first_drain <= drain;
+    if (is_due) merge(all, entry.second.tally);
+    return is_due;
+  });
   if (!failure) failure = all.first;
-  return all.sends > 0;
+  return all.count > 0;
 }
 
 void UnheardFailures::excuse_views_before(std::uint64_t view) {
@@ -81,9 +86,9 @@ void Untold::count(const CauseRef& cause) {
     const auto held = among_->held_excusables_.find(excusable_id_);
     if (held != among_->held_excusables_.end()) held->second = cause;
   } else if (counts) {
-    among_->untold_ = {among_->untold_.sends + 1, cause};
+    among_->untold_ = {among_->untold_.count + 1, cause};
   } else {
-    --among_->untold_.sends;
+    --among_->untold_.count;
   }
 }
 

@@ -17,27 +17,35 @@ namespace landfall::protocol {
 /// nothing.
 class UnheardFailures {
  public:
+  /// In place of a drain's number: whichever completes next.
+  static constexpr std::uint64_t next_drain = UINT64_MAX;
+
   struct Tally {
-    std::uint64_t sends = 0;  ///< A collective or a save counts as one.
-    CauseRef first{};         ///< Null if there are none.
+    std::uint64_t count = 0;
+    CauseRef first{};            ///< Null if there are none.
+    std::uint64_t receives = 0;  ///< Of the `count`. A collective or a save counts as a send.
+
+    [[nodiscard]] const char* kinds() const {
+      if (receives == 0) return "sends";
+      return receives == count ? "receives" : "sends and receives";
+    }
   };
 
   /// A failure that a callback has only stored, as that of a `Pending` does.
   struct Kept {
-    Tally tally;  ///< With no `sends`, as for a receive, only a drain reports it.
+    Tally tally;  ///< With no `count`, as for a failed `readmit`, only a drain reports it.
     std::uint64_t view = 0;
+    std::uint64_t first_drain = 0;  ///< Earlier ones do not report it, if it is excusable.
   };
-
-  /// In place of a drain's number: whichever completes next.
-  static constexpr std::uint64_t next_drain = UINT64_MAX;
 
   /// `drain` is the number of the drain that will report it, which may never be posted. `view` is 0
   /// for a failure outside any view.
-  void add(std::uint64_t drain, std::uint64_t view, auto&& describe) {
+  void add(std::uint64_t drain, std::uint64_t view, auto&& describe, bool is_receive = false) {
     const std::lock_guard lock(mutex_);
     if (view != 0 && view < present_view_) return;
     Tally& tally = by_drain_[{drain, view != 0}];
-    if (tally.sends++ == 0) tally.first = describe();
+    if (tally.count++ == 0) tally.first = describe();
+    if (is_receive) ++tally.receives;
   }
 
   /// The drain completes with `failure`, which this sets if a failure waits for the next drain.
@@ -68,7 +76,7 @@ class Untold {
  public:
   Untold() = default;
   /// With a null `cause`, the process may exit without hearing of it. `excusable_id` is that of an
-  /// operation that was cancelled with an earlier one, which the program may yet cancel too.
+  /// operation that the program may yet cancel, which excuses the failure.
   /// Without one, it allocates nothing.
   Untold(std::shared_ptr<UnheardFailures> among, const CauseRef& cause,
          std::uint64_t excusable_id = 0);
@@ -104,8 +112,9 @@ class Untold {
   bool is_counted_ = false;
 };
 
-/// For a receive or a get. A program may exit with those pending, so it need not hear that one has
-/// merely stopped waiting. That is also what the loss of a member means in a view.
+/// For a receive or a get whose callback is still queued at an exit. A program may exit with those
+/// pending, so it need not hear that one has merely stopped waiting. That is also what the loss of
+/// a member means in a view.
 bool is_more_than_an_ended_wait(ErrorCode code, ChannelId channel);
 
 }  // namespace landfall::protocol

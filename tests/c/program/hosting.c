@@ -149,6 +149,7 @@ void diagnostics(void) {
   OK(landfall_inspect(self.node, landfall_prometheus, search_text, &searches[2]));
   for (int i = 0; i < 3; ++i) take(&searches[i].found);
   meet(&self);
+  CHECK(landfall_close(self.node) != landfall_ok);  // The halo never came.
   leave(&self);
 }
 

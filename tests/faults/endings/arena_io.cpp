@@ -83,9 +83,9 @@ static void cancelled_graph(Node& node) {
   if (!control) graph.cancel();
   if (TRY(node.receive(0, 7, {}, THEN)).error.code != ErrorCode::too_large) quit("no failure");
   graph.wait_for_all();
-  const bool is_told = is_heard || !TRY(node.drain(THEN)).ok() || node.close();
-  judge(is_told, "the failed send was reported by %s of the graph, the drain and the close",
-        is_told ? "one" : "none");
+  const bool is_told = !TRY(node.drain(THEN)).ok();
+  judge(is_told && is_heard == control, "the drain %s, and the graph %s of the failed send",
+        is_told ? "failed" : "succeeded", is_heard ? "heard" : "did not hear");
 }
 
 int main(int, char** argv) {

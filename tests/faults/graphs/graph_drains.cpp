@@ -68,6 +68,9 @@ void retry_behind_an_indexer(const Node& node) {
   for (int attempt = 0; attempt < 2; ++attempt) node.receive(0, 1, {}, ignore);
   sends.try_put({0, 1, block});
   graph.wait_for_all();
+  const auto drain = [&] { return block_on([&](Callback then) { node.drain(std::move(then)); }); };
+  const Completion first = drain();
+  say("drain=%s then=%s", code_of(first), code_of(drain()));
 }
 
 using Sender = flow::async_node<Tag, Completion>;
@@ -125,6 +128,7 @@ void drain_a_failure_in_a_callback(const Node& node, ReadyQueue& queue) {
     has_drained.wait();
     graph.wait_for_all();
   }
+  if (is_control()) say("close=%s", code_of({node.close()}));
 }
 
 }  // namespace

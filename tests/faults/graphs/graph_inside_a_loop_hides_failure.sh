@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of a failed send with a plain put_into, in a cancelled graph inside a parallel_for.
 # CONTROL=1 runs the graph outside any task.
-# Known issue: nothing reported the failed send
 source "$(dirname "$0")/../adapters/lib.sh"
 build own_async_node -ltbb
 job 20 -n 1 -- ./own_async_node loop

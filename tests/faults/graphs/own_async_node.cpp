@@ -1,4 +1,6 @@
 // A model-made test: a graph that lives inside a task is cancelled, and its send then fails.
+#include <oneapi/tbb/parallel_for.h>
+
 #include <landfall/adapters/flow_graph.hpp>
 #include <landfall/adapters/onetbb.hpp>
 

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of a drain that waits for a send whose own callback calls a put_into. No successor
 # takes the failure. CONTROL=1 uses a SendNode.
-# Known issue: the drain succeeded, and only the close reported the failure
 source "$(dirname "$0")/../adapters/lib.sh"
 build graph_drains -ltbb
 job 60 -n 1 -- ./graph_drains waiting wrapped

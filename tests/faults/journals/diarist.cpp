@@ -314,7 +314,7 @@ struct Work {
     if (signal == SIGUSR2) view.channel(roll(6)).revoke("it was told to");
     if (signal != SIGUSR1) return;
     enter("failed %s", "on purpose");
-    if (roll(2)) node.close();
+    if (roll(2)) std::ignore = Error(node.close());
     std::exit(roll(2) * 3);
   }
 

@@ -140,8 +140,7 @@ static void maybe_leave(u64 odds) {
   note("leaving %lu", way);
   if (way == 0) exit(0);
   if (way == 1) landfall_checkpoints_free(checkpoints);
-  landfall_close(node);
-  note("left");
+  note("left %d", (int)landfall_close(node));
   await();
   sleep(1);
   note("closed");

@@ -10,9 +10,9 @@ int main() {
   onetbb::ArenaQueue queue(arena);
   const Node node = Node::join(Options::from_environment(), queue);
   const Bytes block(100);
-  int twice = 0;
+  int wrong = 0;
   int rounds = 0;
-  for (const double end = now() + 20; twice == 0 && now() < end; ++rounds) {
+  for (const double end = now() + 20; wrong == 0 && now() < end; ++rounds) {
     std::atomic<bool> is_heard = false;
     tbb::flow::graph graph;
     onetbb::SendNode sends(graph, node);
@@ -30,7 +30,7 @@ int main() {
     node.receive(0, 7, {}, [](const Completion&) {});  // It is too small, which fails the send.
     graph.wait_for_all();
     if (!is_heard) quit("the graph heard nothing");
-    twice += TRY(node.drain(THEN)).ok() ? 0 : 1;
+    wrong += TRY(node.drain(THEN)).ok() || !TRY(node.drain(THEN)).ok() ? 1 : 0;
   }
-  judge(twice == 0, "%d of %d drains failed for a send that the graph had handled", twice, rounds);
+  judge(wrong == 0, "%d of %d failed sends did not fail exactly one drain", wrong, rounds);
 }

@@ -37,7 +37,7 @@ void LandfallMessenger::abort(std::string_view reason) {
   // Peers must get the abort's reason before this rank leaves, or they would report it as the
   // cause.
   std::this_thread::sleep_for(revocation_head_start);
-  node_.close();
+  std::ignore = Error(node_.close());  // The caller reports `reason`, which explains any loss.
 }
 
 std::string LandfallMessenger::host() {

@@ -208,7 +208,7 @@ class Resumer {
 
   [[noreturn]] void give_up(const Exception& failure) {
     if (options_.on_failure) options_.on_failure(failure.what());
-    messenger_.node().close();
+    std::ignore = Error(messenger_.node().close());  // `failure` explains any loss.
     settle();
     throw failure;
   }

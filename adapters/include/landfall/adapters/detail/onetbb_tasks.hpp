@@ -35,7 +35,6 @@
 #include "landfall/adapters/detail/stack.hpp"
 #include "landfall/adapters/detail/waiting_jobs.hpp"
 #include "landfall/adapters/detail/watchdog.hpp"
-#include "landfall/forwarding.hpp"
 #include "landfall/thread_pool.hpp"
 
 namespace landfall::onetbb::detail {
@@ -214,7 +213,6 @@ class ArenaTasks final : public ReadyQueue, private Job {
       wake_unless_stopped();
     }
     if (is_stuck || wakes_sleepers_) wake_sleepers();
-    if (watchdog_.waited() >= Watchdog::patience) stop_holding_drains_of(threads_in_jobs());
   }
 
   std::vector<std::thread::id> threads_in_jobs() {

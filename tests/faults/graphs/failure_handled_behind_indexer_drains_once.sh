@@ -6,5 +6,6 @@ build graph_drains -ltbb
 job 20 -n 1 -- ./graph_drains indexer
 status=$?
 has log send=ok || broken "no result"
-[ $status = 0 ] || bug "the graph handled the failure, and the status is $status"
-holds "the failure counts as heard"
+has log "drain=too_large then=ok" || bug "the failure did not reach exactly one drain"
+[ $status = 0 ] || bug "a drain reported the failure, and the status is $status"
+holds "one drain reported the failure, which then counted as heard"
