@@ -12,7 +12,7 @@ through the hidden `landfall judge`.
 | How does a rank tell of an abort, its `join`, or a failure that another rank caused? | Notes: a small file on its own host, which the launcher names in `LANDFALL_NOTES` | The log: its disk may be full, and a job that does not recover need not reach the keeper. Standard error: the user may have redirected it |
 | Where does the recipe keep its tasks' ends? | Files in the job folder | Slurm's accounting knows only each task's last process |
 | What shows that a Slurm task succeeded? | A mark that it leaves | The status of `srun`: it leaves out the tasks of a failed node |
-| When is a host that is lost after the final commit excused? | Once its output from before that commit has come, for which the commit waits | Always: the result may be in a dead connection |
+| When is a rank that is lost after the final commit excused? | Never | Once its output from before that commit has come, as 0.5 did: [it may have had results to write](bugs/rank-lost-after-the-final-commit.md) |
 
 Notes only add to what is known. A container that cannot write the file is judged by its exit and the log.
 

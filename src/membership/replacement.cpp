@@ -70,6 +70,12 @@ void succeed_to_rank(wire::Member& self, const Job& job) {
 /// to another host takes its place, and gives it up at once.
 [[noreturn]] void leave_finished_job(Joiner& joiner, Log& log, const Job& job) {
   wire::Member& self = joiner.self;
+  // Its status would stand for that of the lost process, which may have had results to write.
+  if (!joiner.options.spare && &job == &log.jobs().back() && !job.workers().empty() &&
+      !job.workers()[self.rank].is_vacancy()) {
+    give_up("rank {} was lost after the job's final commit, so its results may be missing",
+            self.rank);
+  }
   insist(joiner, [&] {
     log.append([&]() -> std::optional<Entry> {
       const wire::Member& present = job.roster()[self.rank];

@@ -38,6 +38,7 @@ class Story {
     if (verb == "view") return log_.apply({Kind::view, {member}, job.view().number + 1});
     if (verb == "done") return log_.apply({Kind::commit, {member}, final_commit});
     if (verb == "close") return log_.apply({Kind::finish, {member}});
+    if (verb == "retire") return log_.apply({Kind::retire, {member}});
     if (verb == "abort") return log_.apply({Kind::abort, {member}, 42});
     ASSERT_EQ(verb, "rejoin");
     member.life = 100 + log_.length();
@@ -52,6 +53,10 @@ class Story {
       roster.push_back({.life = rank + 1, .rank = rank, .run = {number}});
     for (const Ending& ending : endings_) {
       if (ending.remedy == Remedy::left_out) roster.at(ending.rank).life = 0;
+    }
+    for (Rank rank = 0; verb == "stage" && number > 1 && rank < roster.size(); ++rank) {
+      const bool is_restarted = std::ranges::count(endings_, rank, &Ending::rank) > 0;
+      if (log_.jobs().back().is_open(rank) && !is_restarted) roster[rank].life = 0;
     }
     log_.apply({Kind::found, roster,
                 bootstrap::hash_of_stage(verb == "stage" ? std::to_string(number) : "")});
@@ -105,12 +110,19 @@ TEST(JobStatus, IsZeroOnlyIfEveryFailureWasMadeUpFor) {
       {0, "stage, view, exit 1 137 restarted, stage"},
       {1, "join, view, exit 1 1 retired, view"},
       // After it.
-      {0, "join, view, done, exit 1 137 left-out"},
-      {0, "join, view, done, exit 1 255 host-lost left-out"},
+      {137, "join, view, done, exit 1 137 left-out"},
+      {143, "join, view, done, exit 1 143 left-out"},
+      {137, "join, view, exit 1 137 restarted, done"},
+      {137, "join, view, done, exit 1 137 left-out, view"},
+      {255, "join, view, done, exit 1 255 host-lost left-out"},
       {255, "join, view, done, exit 1 255 host-lost owes-output left-out"},
       {255, "stage, view, done, stage, view, exit 1 255 host-lost owes-output left-out, view"},
-      {0, "join, view, done, exit 1 1 retired left-out"},
-      {0, "stage, view, done, exit 1 137 restarted"},
+      {1, "join, view, done, exit 1 1 retired left-out"},
+      {137, "stage, view, done, exit 1 137 restarted"},
+      {137, "stage, view, done, exit 1 137 left-out, stage, view, done"},
+      {1, "stage, view, done, retire 1, stage, view, exit 1 1 retired left-out, done"},
+      {0, "stage, view, retire 1, view, done, stage, view, exit 1 1 retired left-out, done"},
+      {0, "stage, view, done, stage, view, exit 1 137 left-out, view, done"},
       {255, "stage, view, done, exit 1 255 left-out"},
       {139, "stage, view, done, exit 1 139 restarted, stage"},
       {3, "stage, view, done, exit 1 3 left-out, view, stage, view, done"},

@@ -128,13 +128,15 @@ TEST_F(Recovering, FailsIfARankDiesUnnoticedInTheLastView) {
   EXPECT_THAT(errors(), HasSubstr("its work may be missing"));
 }
 
-TEST_F(Recovering, SucceedsIfARankIsKilledAfterTheWorkIsDone) {
+TEST_F(Recovering, FailsIfARankIsKilledAfterTheFinalCommit) {
   if (is_rank()) return finish_and([] { std::raise(SIGKILL); });
-  for (const char* option : {"--restart", "--min-ranks=2"}) {
-    EXPECT_EQ(run(with_this_test({"-n", "3", option})), 0) << errors();
-    EXPECT_THAT(errors(), HasSubstr("after the job's work was done"));
+  for (const char* option : {"--min-ranks=3", "--restart", "--min-ranks=2"}) {
+    EXPECT_EQ(run(with_this_test({"-n", "3", option})), 128 + SIGKILL) << errors();
+    EXPECT_THAT(errors(), HasSubstr("after the final commit"));
+    EXPECT_THAT(errors(), HasSubstr("its work may be missing"));
   }
-  EXPECT_EQ(run(on_hosts(with_this_test({"--restart"})), isolate), 0) << errors();
+  for (const char* option : {"--restart", "--spare-hosts=1"})
+    EXPECT_EQ(run(on_hosts(with_this_test({option})), isolate), 128 + SIGKILL) << errors();
 }
 
 TEST_F(Recovering, FailsIfARankFailsByItselfAfterTheWorkIsDone) {
@@ -142,10 +144,12 @@ TEST_F(Recovering, FailsIfARankFailsByItselfAfterTheWorkIsDone) {
   EXPECT_EQ(run(with_this_test({"-n", "3", "--restart"})), 7) << errors();
 }
 
-TEST_F(Recovering, TakesAScriptPastAStageWhoseWorkIsDone) {
+TEST_F(Recovering, FailsAScriptThatIsKilledAfterAStagesFinalCommit) {
   if (is_rank()) return finish_and([] { std::raise(SIGKILL); });
-  EXPECT_EQ(run(in_two_stages({"-n", "3", "--restart", "--max-restarts=1"})), 0) << errors();
-  EXPECT_THAT(notes(), Contains("rank 1 finished b"));
+  for (const char* option : {"--restart", "--min-ranks=2"}) {
+    EXPECT_EQ(run(in_two_stages({"-n", "3", option})), 128 + SIGKILL) << errors();
+    EXPECT_THAT(notes(), Not(Contains(HasSubstr("finished b"))));
+  }
 }
 
 /// A stopped rank's ssh stays, as that to a lost host does. No host's pulses come through.

@@ -25,6 +25,16 @@ bool went_on_without(const Ending& ending, const Job& stage) {
   return worker.is_vacancy() || worker.generation > ending.generation;
 }
 
+/// Whether the view that made the stage's final commit had this rank.
+bool was_finished_with(const Job& stage, Rank rank) {
+  return stage.is_done() && !stage.workers().empty() && !stage.workers()[rank].is_vacancy();
+}
+
+bool has_always_lacked(const Job& stage, Rank rank) {
+  return stage.founders()[rank].is_vacancy() &&
+         stage.roster()[rank].generation == stage.founders()[rank].generation;
+}
+
 bool has_begun_a_later_stage(Rank rank, std::size_t stage, const History& log) {
   return std::any_of(log.jobs().begin() + static_cast<std::ptrdiff_t>(stage) + 1, log.jobs().end(),
                      [&](const Job& later) {
@@ -51,8 +61,8 @@ bool is_made_up_for(const Ending& ending, const History& log) {
   const Job& stage = log.jobs()[*ending.stage];
   if (is_missed_by_a_later_stage(ending.rank, *ending.stage, log)) return false;
   if (went_on_without(ending, stage)) return true;
-  if (stage.is_done()) return !ending.is_own_failure();
-  if (!was_restarted) return false;
+  // The process may have had results to write, and no checkpoint is left to make them again.
+  if (stage.is_done() || !was_restarted) return false;
   // Without views, only a script itself knows whether it had finished a stage that it skips.
   return stage.roster()[ending.rank].generation > ending.generation ||
          has_begun_a_later_stage(ending.rank, *ending.stage, log) ||
@@ -97,11 +107,16 @@ JobStatus check_size(std::span<const Ending> endings, const History& log, Rank m
 }  // namespace
 
 void Ending::locate_in(const History& log) {
+  stage.reset();
   for (std::size_t index = log.jobs().size(); index-- > 0;) {
-    if (rank >= log.jobs()[index].size()) continue;
-    stage = index;
-    generation = log.jobs()[index].roster()[rank].generation;
-    return;
+    const Job& each = log.jobs()[index];
+    if (rank >= each.size()) continue;
+    // The keeper may have retired the process and begun later stages before its end was seen.
+    if (!stage || was_finished_with(each, rank)) {
+      stage = index;
+      generation = each.roster()[rank].generation;
+    }
+    if (!has_always_lacked(each, rank)) return;
   }
 }
 
@@ -124,7 +139,7 @@ bool is_beyond_remedy(const Ending& ending, const History& log) {
   if (log.abort() || ending.notes.has(Note::aborted)) return true;
   if (!ending.stage || *ending.stage >= log.jobs().size()) return false;
   const Job& stage = log.jobs()[*ending.stage];
-  return stage.is_done() && ending.is_own_failure() && !went_on_without(ending, stage);
+  return stage.is_done() && !went_on_without(ending, stage);
 }
 
 JobStatus status_of(std::span<const Ending> endings, const History& log, const Demands& demands) {

@@ -57,7 +57,7 @@ struct JobStatus {
 JobStatus status_of(std::span<const Ending> endings, const membership::History& log,
                     const Demands& demands = {});
 
-/// Whether no remedy can make up for this failure, so that none should be tried.
+/// Whether no remedy can make up for this failure, so that no process should be started for it.
 bool is_beyond_remedy(const Ending& ending, const membership::History& log);
 
 /// A script names its stages, and may have more to do after each. That of a single rank need not

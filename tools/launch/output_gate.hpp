@@ -12,7 +12,7 @@
 namespace landfall::launch {
 
 /// Holds back a final commit until what the remote ranks have printed so far has come here. After
-/// that commit the checkpoints are deleted and a lost host is excused, so a result that was stuck
+/// that commit nothing can make a result again, so one that was stuck
 /// in a dead connection would be lost for good. The proof is an echo, which each host is told to
 /// add to its rank's two streams.
 class OutputGate {

@@ -388,16 +388,18 @@ class Supervisor {
   }
 
   Remedy recover_from(const Ending& end) {
-    if (is_beyond_remedy(end, history())) return Remedy::none;
-    // Until the job has started, the others look for every rank where the hosts file has it.
-    if (log_ == nullptr || log_->job() == nullptr)
-      return restart(end) ? Remedy::restarted : Remedy::none;
-    if (log_->job()->is_done() && !may_be_part_of_a_script(*log_->job())) {
-      if (end.is_own_failure()) return go_on_without(end) ? Remedy::left_out : Remedy::none;
-      say(end.describe() + ", after the job's work was done");
+    const membership::Job* const job = log_ != nullptr ? log_->job() : nullptr;
+    const bool is_over = job != nullptr && job->is_done() && !may_be_part_of_a_script(*job);
+    // The others may still be writing results that nothing can make again, so they are left to end.
+    if (is_over && !end.is_own_failure()) {
+      say(end.describe() + ", after the final commit");
       leave_out(end.rank);
       return Remedy::left_out;
     }
+    if (is_beyond_remedy(end, history())) return Remedy::none;
+    // Until the job has started, the others look for every rank where the hosts file has it.
+    if (job == nullptr) return restart(end) ? Remedy::restarted : Remedy::none;
+    if (is_over) return go_on_without(end) ? Remedy::left_out : Remedy::none;
     // A restart on a host that is lost would only fail again, so it is the last resort.
     const bool is_host_lost = end_watch_ && end.cause != Cause::exit &&
                               (end.cause != Cause::retired || !end_watch_->is_stopped(end.rank));

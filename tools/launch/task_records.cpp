@@ -133,18 +133,15 @@ void add_lost_ranks(const Successes& successes, const membership::Log& log,
   for (std::size_t index = 0; index < log.jobs().size(); ++index) {
     const membership::Job& stage = log.jobs()[index];
     const bool is_last = index + 1 == log.jobs().size();
-    const bool had_more_to_do = is_last && stage.is_done() && may_be_part_of_a_script(stage);
     for (const wire::Member& member : stage.roster()) {
       // A later stage can begin only if the rank's task has gone on, or the rank was retired.
       if (member.is_vacancy() ? successes.cover(member.rank)
                               : !is_last || successes.include(member, stage.size()))
         continue;
-      const bool is_missed =
-          had_more_to_do && !stage.workers().empty() && !stage.workers()[member.rank].is_vacancy();
       endings.push_back({.rank = member.rank,
                          .exit = {no_connection},
                          .cause = Ending::Cause::host_lost,
-                         .remedy = is_missed ? Ending::Remedy::none : Ending::Remedy::left_out,
+                         .remedy = Ending::Remedy::left_out,
                          .stage = index,
                          .generation = member.generation});
     }

@@ -17,10 +17,7 @@ SLURM_HOSTFILE=$PWD/layout LANDFALL_SPARES=1 LANDFALL_PEER_TIMEOUT=2s sbatch --w
   --output=log "$CHECKOUT/examples/slurm/job.sbatch" sh stages &
 until [[ -e between.0 && -e between.1 && -e between.3 ]]; do sleep 0.05; done
 if [[ $CONTROL == 0 ]]; then
-  node=("$(<"$SLURM_FOLDER/n2.pid")") pid=$(<one/joined.2)
-  until node+=("$pid"); [[ $(<"/proc/$pid/comm") == slurmstepd ]]; do pid=$(($(ps -o ppid= "$pid"))); done
-  kill -s STOP "${node[@]}" && kill -s KILL "${node[@]}"
-  scontrol update nodename=n2 state=down reason=lost  # As Slurm does after SlurmdTimeout.
+  lose_node n2 "$(<one/joined.2)"
 else
   kill -s KILL "$(<one/joined.2)"
 fi

@@ -39,3 +39,27 @@ END
 # finds QUERY: whether Prometheus finds a series.
 finds() { curl --noproxy '*' -sG 127.0.0.1:9090/api/v1/query --data-urlencode "query=$1" | grep -q '"metric"'; }
 fires() { finds "ALERTS{alertname='$1',alertstate='firing'}"; }
+
+# lose_node NAME PID: inside scripts/with-slurm, the node loses power, with the task of that process.
+lose_node() {
+  local lost=("$(<"$SLURM_FOLDER/$1.pid")") pid=$2
+  until lost+=("$pid"); [[ $(<"/proc/$pid/comm") == slurmstepd ]]; do pid=$(($(ps -o ppid= "$pid"))); done
+  kill -s STOP "${lost[@]}" && kill -s KILL "${lost[@]}"
+  scontrol update nodename="$1" state=down reason=lost  # As Slurm does after SlurmdTimeout.
+}
+export -f lose_node
+
+# From Slurm 23.02, srun exits with 1 if a node of its step has failed. This gives any release that behaviour.
+fail_steps_as_slurm_23() {
+  mkdir -p slurm-23
+  cat >slurm-23/srun <<END
+#!/bin/bash
+$(command -v srun) "\$@" 2>"$work/srun.log"
+code=\$?
+cat "$work/srun.log" >&2
+grep -q 'Node failure on' "$work/srun.log" && code=1
+exit \$code
+END
+  chmod +x slurm-23/srun
+  PATH=$work/slurm-23:$PATH
+}

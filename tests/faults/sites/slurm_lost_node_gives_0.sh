@@ -6,21 +6,19 @@ source "$(dirname "$0")/../launcher/lib.sh"
 build ../launcher/program
 chmod 755 .  # munged wants every folder above its socket to be open.
 cat >inside <<'END'
-[[ -z ${WITHOUT_COMMAND:-} ]] || PATH=${PATH#*:} KIND=plain
+[[ -z ${WITHOUT_COMMAND:-} ]] || PATH=${PATH/"$INSTALLED:"} KIND=plain
 KIND=${KIND:-view} FAILS=1 DELAY_MS=100000 sbatch --wait --nodes=2 --ntasks-per-node=1 --output=log \
   "$CHECKOUT/examples/slurm/job.sbatch" ./program parts &
 until [[ -s part.0 && -s joined.1 ]]; do sleep 0.05; done
 if [[ $CONTROL == 0 ]]; then
-  node=("$(<"$SLURM_FOLDER/n2.pid")") pid=$(<joined.1)
-  until node+=("$pid"); [[ $(<"/proc/$pid/comm") == slurmstepd ]]; do pid=$(($(ps -o ppid= "$pid"))); done
-  kill -s STOP "${node[@]}" && kill -s KILL "${node[@]}"
-  scontrol update nodename=n2 state=down reason=lost  # As Slurm does after SlurmdTimeout.
+  lose_node n2 "$(<joined.1)"
 else
   kill -s KILL "$(<joined.1)"
 fi
 wait $!
 END
-timeout 100 "$CHECKOUT/scripts/with-slurm" bash inside
+fail_steps_as_slurm_23
+INSTALLED=$prefix/bin timeout 100 "$CHECKOUT/scripts/with-slurm" bash inside
 code=$?
 { has log 'Node failure on n2|task 1: Exited' && [[ ! -e part.1 ]] && ((code != 124)); } || broken "the node was not lost in time"
 ((code != 0)) || bug "rank 1 never wrote its part, yet Slurm records 0"

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# ssh shares a connection that the user opened earlier, and that host loses power after the final commit. The launcher must end.
+# ssh shares a connection that the user opened earlier, and that host loses power after the final commit. The launcher must end,
+# and fail the job, since that host's ranks had not exited.
 source "$(dirname "$0")/lib.sh"
 on_hosts <<'END'
 make_hosts()
@@ -10,6 +11,7 @@ job = Job("--restart --min-ranks 2", WAVE_STEPS=20, WAVE_LINGER_US=1500000)
 job.reach("finished")
 time.sleep(0.3)
 power_off(1)
-held, seen = job.outcome(75)
+_, seen = job.outcome(75)
+held = job.wait(0) == 255 and "RESULT" in job.text() and not job.mistakes()
 holds(seen) if held else bug(seen)
 END

@@ -140,8 +140,8 @@ class Resumer {
     if (error && !is_harmless) throw Exception(error.code, error.message);
   }
 
-  /// It comes before the final commit, after which a kill is excused. A failure waits until then,
-  /// so that the other ranks finish theirs.
+  /// It comes before the final commit, after which nothing is restarted. A failure waits until
+  /// then, so that the other ranks finish theirs.
   void write_trace() {
     try {
       turn_->attempt.write_trace();
