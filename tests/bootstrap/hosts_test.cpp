@@ -35,7 +35,7 @@ TEST(ParseHosts, ReadsTheSameHoweverTheFileWasSaved) {
            as_utf16("n1\t7000\r\nn1\t7001\r\nfd00::2\t7000\r\n10.0.0.3\t\r\n"),
            "sep=;\r\"n1\";7000;\r\"n1\";7001;\r;;\r\"fd00::2\";7000.00;\r10.0.0.3;;\r",
            "Our hosts, May\n\nHost,Port,Slots,Note\nn1,7000,2,\"a, "
-           "b\"\nfd00::2,7000\n10.0.0.3,,1,\n",
+           "b\"\nfd00::2,7000,1\n10.0.0.3,,1,\n",
            "port;rank;hostname\n;3;10.0.0.3\n7000;0;n1\n7000;2;fd00::2\n7001;1;n1\n",
            "host port\nn1 7000\nn1 7001\nfd00::2 7000\n10.0.0.3\n"}) {
     EXPECT_EQ(parse_hosts(text, "hosts"), expected) << text;
@@ -59,10 +59,10 @@ TEST(ParseHosts, ANoteAddsAndHidesNothing) {
            "n1\tslots=2\t# gpu, host\nn2\tslots=1\t# gpu, spare",
            "name,host\na,n1\n\t# box 2,n9\n# second rack, upstairs\n,# rack B\nb,n1\nc,n2",
            "host\tslots\nn1\t2\n\t# spares\nn2\t1",
-           "host,slots\nn1,2\nn2 # was n7, \"big",
+           "host,slots\nn1,2\nn2,1 # was n7, \"big",
            "#,host\nn1 slots=2\nn2 # a, host",
            "# racks,\"old\nhost,slots\nn1,2 # a, b\n# a,\"b\nn2,1 # c\"",
-           "host slots # a, b\nn1 2 # c, d\nn2",
+           "host slots # a, b\nn1 2 # c, d\nn2 1",
            {reinterpret_cast<const char*>(cyrillic.data()), 2 * cyrillic.size()}}) {
     EXPECT_EQ(parse_hosts(text, "hosts"), (Slots{{"n1"}, {"n1"}, {"n2"}})) << text;
   }
@@ -108,6 +108,25 @@ TEST(ParseHosts, RefusesANoteThatMayHideCellsOrRows) {
     EXPECT_THAT([&] { parse_hosts("note,host,slots\n\"a\nb\",n1,2\n" + mistake.first, "hosts"); },
                 FailsSaying("hosts, line 4: ", mistake.second));
   }
+}
+
+TEST(ParseHosts, RefusesAnEmptyCellOfSlots) {
+  for (const char* text :
+       {"host,slots\nn1,2\nn2,\nn3,2", "host,slots\nn1,2\nn2\nn3,2", "host slots\nn1 2\nn2",
+        "slots;host\n2;n1\n\"\";n2", "host,slots,note\nn1,2,\nn2, ,off", "host,slots\nn1,2\nn2,# 2",
+        "host\tslots\trank\nn1\t2\t0\nn2\t\t2"}) {
+    EXPECT_THAT([&] { parse_hosts(text, "hosts"); }, FailsSaying("line 3")) << text;
+  }
+  EXPECT_THAT([] { parse_hosts("host,slots\nn1,", "hosts"); }, FailsSaying("slots is missing"));
+}
+
+TEST(ParseHosts, ReadsNumbersAsGraphsDo) {
+  for (const char* text : {"host,port,slots\nn1,\"7,000\",2E+00", "host;port;slots\nn1;7 000;2,00",
+                           "host,port,slots\nn1,7.000E+03,+2", "n1:7000 slots=2.0e0"}) {
+    EXPECT_EQ(parse_hosts(text, "hosts"), (Slots{{"n1", 7000}, {"n1", 7001}})) << text;
+  }
+  EXPECT_THAT([] { parse_hosts("host,slots\nn1,1E+01", "hosts"); }, FailsSaying("rounded"));
+  EXPECT_THAT([] { parse_hosts("host;slots\nn1;2,000", "hosts"); }, FailsSaying("a fraction"));
 }
 
 TEST(ParseHosts, ATitleMayBeAColumnsName) {

@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include "replay/graph/number.hpp"
+#include "bootstrap/hosts/number.hpp"
 #include "replay/graph/shapes.hpp"
 #include "tests/bootstrap/property.hpp"
 #include "tests/replay/graphs.hpp"
@@ -14,6 +14,7 @@
 namespace landfall::replay {
 namespace {
 
+using bootstrap::read_whole_number;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
@@ -26,6 +27,10 @@ std::string utf16(std::string_view ascii, bool big_endian) {
     bytes += big_endian ? std::string{'\0', letter} : std::string{letter, '\0'};
   }
   return bytes;
+}
+
+auto IsRefusedSaying(const std::string& text) {
+  return ThrowsMessage<std::invalid_argument>(HasSubstr(text));
 }
 
 TEST(GraphFile, ReadsEveryField) {
@@ -59,7 +64,7 @@ TEST(GraphFile, FilesAsPeopleSaveThemReadLikeCleanOnes) {
       "096;;;\n"
       ";;;;\n1;1;90000;268.435.456;;;\n2;0;50000;0;0 1;;\n",
       "\"task\", \"rank\",work_us,bytes,inputs\n\"0\",0, 500 ,\"4,096\",\"\"\n# 5\" nodes, old\n"
-      "1,1,9E+04,2.68435456E+08,\n\n2.0,0,50000.00,0,\" 0  1 \"\n",
+      "1,1,9.0000E+04,2.68435456E+08,\n\n2.0,0,50000.00,0,\" 0  1 \"\n",
       ",inputs,note,bytes,work_us,rank,task\n0,,\"two\nlines, \"\"quoted\"\"\",4096,500,0,0\n"
       "1,,caf\xE9,268435456,90000,1,1\n2,0 1,,0,50000,0,2\n"};
   // NOLINTEND(bugprone-suspicious-missing-comma)
@@ -76,6 +81,8 @@ TEST(GraphFile, BadRowsAreRefusedWithTheirLine) {
       {"1,0,1", "bytes \"\" is empty"},
       {"#REF!,0,1,1,", "task \"#REF!\" is not a whole number"},
       {"1,0,1,2.68E+08,", "bytes \"2.68E+08\" may have been rounded"},
+      {"1,0,1,2.7E+08,", "bytes \"2.7E+08\" may have been rounded"},
+      {"1,0,9E+04,1,", "work_us \"9E+04\" may have been rounded"},
       {"1,0,90.000,1,", "work_us \"90.000\" could be thousands or a fraction"},
       {"1,0,1,1,0,0", "6 fields under a header of 5"},
       {"1,0,1,1,\"0,0\"", "inputs \"0,0\": separate them with spaces"},
@@ -91,11 +98,13 @@ TEST(GraphFile, BadRowsAreRefusedWithTheirLine) {
 
 TEST(GraphFile, ALabelDropsAndAddsNoTask) {
   const std::string start = "label,task,rank,work_us,bytes,inputs\nload,0,0,5e2,4096,\n";
-  EXPECT_EQ(parse_graph(start + "# images, two\n\"#1 image\",1,1,9.0e4,268435456,\n"
-                                "# stage 2, 2027\n\t# old,9,0,1,1,\nsum,2,0,50000,0,0 1"),
+  EXPECT_EQ(parse_graph(start + "# images, two\nimage #1,1,1,9.0e4,268435456,\n"
+                                "# stage 2, 2027\n\t# old,9\nsum,2,0,50000,0,0 1"),
             clean());
   const std::vector<std::pair<std::string, std::string>> cases{
       {"#2 image,2,0,1,1,", "\"#2 image\" may be a label"},
+      {"\"#2 image\",2,0,1,1,", "\"#2 image\" may be a label"},
+      {"\"rack,2,0,1,1,\n", "a double quote is not closed"},
       {"\"# of shots\",2,0,1,1,", "\"# of shots\" may be a label"},
       {"Total,3,1,501,4097,", "this is the total of the rows above"},
       {"\"rack,2,0,1,1,\nx,3,0,1,1,\n19\",4,0,1,1,",
@@ -107,58 +116,99 @@ TEST(GraphFile, ALabelDropsAndAddsNoTask) {
 }
 
 TEST(GraphFile, WhatTheFirstReleaseReadAsItWasMeantStillOpens) {
-  struct Case {
-    const char* rows;
-    const char* warning;
-  };
   const std::string start = "label,task,rank,work_us,bytes,inputs\nload,0,0,500,4096,\n";
   const Graph meant = graph_of("0,0,500,4096,\n1,1,9,1500000,0\n2,0,1,1,1\n");
-  for (const Case& test : std::vector<Case>{
-           {"a,1,1,9,1.5E+06,0\nb,2,0,1E+00,1,1", "line 3: bytes \"1.5E+06\" is read as 1500000"},
-           {"a,1,1,9,1.500000E+06,0\nb,2,0,1,1,1", nullptr},
-           {"\"rack,1,1,9,1500000,0\nb,2,0,1,1,1", "line 3: a double quote is not closed"},
-           {"\"see\nthe \"new\" rack\",1,1,9,1500000,0\nb,2,0,1,1,1", nullptr},
-           {"\"shots\n1,2,3,a,b,c\",1,1,9,1500000,0\nb,2,0,1,1,1", nullptr},
-           {"#2 stage,3\n#9,0,1,1,\n\"#3 stage\",4,5\na,1,1,9,1500000,0\nb,2,0,1,1,1", nullptr}}) {
-    std::vector<std::string> warnings;
-    EXPECT_EQ(parse_graph(start + test.rows, [&](auto& text) { warnings.push_back(text); }), meant);
-    if (test.warning == nullptr) {
-      EXPECT_THAT(warnings, testing::IsEmpty()) << test.rows;
-    } else {
-      EXPECT_THAT(warnings, ElementsAre(HasSubstr(test.warning)));
-    }
+  for (const char* rows :
+       {"a,1,1,9,1.5e+06,0\nb,2,0,1E+00,1,1", "a,1,1,9,1.500000E+06,0\nb,2,0,1,1,1",
+        "\"see\nthe \"new\" rack\",1,1,9,1500000,0\nb,2,0,1,1,1",
+        "\"shots\n1,2,3,a,b,c\",1,1,9,1500000,0\nb,2,0,1,1,1",
+        "#2 stage,3\n#9,0,1,1,\n\"#3 stage\",4,5\na,1,1,9,1500000,0\nb,2,0,1,1,1"}) {
+    EXPECT_EQ(parse_graph(start + rows), meant) << rows;
   }
   EXPECT_EQ(graph_of("12,0,1,1,\n345,0,1,1,\n1 000,0,1,1,12 345\n").inputs(2).size(), 2);
 }
 
 TEST(GraphFile, BackticksHideNoTask) {
   const std::string header = "task,rank,work_us,bytes,inputs\n";
-  EXPECT_EQ(parse_graph("```csv\n" + header + "0,0,1,1,\n```,,,,\n", [](auto&) { FAIL(); }).size(),
-            1);
+  EXPECT_EQ(parse_graph("```csv\n" + header + "0,0,1,1,\n```,,,,\n").size(), 1);
   EXPECT_EQ(parse_graph("label," + header + "a,0,0,1,1,\n```b```,1,0,1,1,0\n").size(), 2);
   EXPECT_THAT([] { graph_of("0,0,1,1,\n```1,0,1,1,0\n"); },
               ThrowsMessage<std::invalid_argument>(HasSubstr("line 3: task \"```1\" is not")));
 }
 
-TEST(GraphFile, NothingThatLooksLikeATaskIsSkippedWithoutAWarning) {
+TEST(GraphFile, NothingThatLooksLikeATaskOrAnInputIsSkipped) {
   const std::string plain = "task,rank,work_us,bytes,inputs\n0,0,1,1,\n";
   const std::string labelled = "label,task,rank,work_us,bytes,inputs\na,0,0,1,1,\n";
-  const std::string skipped = ": this looks like a task, but is skipped because it is ";
+  const std::string skipped = ": this looks like a task, but is ";
+  const std::string unnamed = " is in a column without a name";
   const std::vector<std::pair<std::string, std::string>> cases{
-      {plain + "#1,0,1,1,0\n\n\"#2\",0,1,1,0\n",
-       "line 3" + skipped + "part of a comment (2 such lines, up to line 5)"},
+      {plain + "#1,0,1,1,0\n", "line 3" + skipped + "part of a comment"},
+      {plain + "\n\"#2\",0,1,1,0\n", "line 4" + skipped + "part of a comment"},
+      {plain + "#1,0,9E+04,2.68E+08,0\n", "line 3" + skipped + "part of a comment"},
       {plain + "\"# note\r\n1,0,1,1,0\r\nof 19\"\n", "line 4" + skipped + "part of a comment"},
       {labelled + "# of shots,1,0,1,1,0\n", "line 3" + skipped + "part of a comment"},
       {"Title\nb,1,0,1,1,\n" + labelled, "line 2" + skipped + "above the header"},
       {"1,0,1,4096.0,\n" + plain, "line 1" + skipped + "above the header"},
-      {"task,rank,work_us,bytes,inputs,\n0,0,1,1,,7\n", "line 2: \"7\" is ignored"},
-      {"Survey,12,2027\n" + plain + "# 1,0,1,1,0\n#2 stage,3\n", ""}};
-  for (const auto& [file, warning] : cases) {
-    std::string warnings;
-    EXPECT_EQ(parse_graph(file, [&](auto& text) { warnings += text; }), graph_of("0,0,1,1,\n"));
-    EXPECT_THAT(warnings, testing::StartsWith(warning)) << file;
-    EXPECT_EQ(warnings.empty(), warning.empty()) << file;
+      {"task,rank,work_us,bytes,inputs,\n0,0,1,1,,7\n", "line 2: \"7\"" + unnamed},
+      {"task;rank;work_us;bytes;inputs;\n0;0;1;1;;\n1;0;1;1;0;0 0\n", "line 3: \"0 0\"" + unnamed},
+      {"task,rank,work_us,bytes,inputs,,note\n0,0,1,1,,7,a\n", "line 2: \"7\"" + unnamed}};
+  for (const auto& test : cases)
+    EXPECT_THAT([&] { parse_graph(test.first); }, IsRefusedSaying(test.second)) << test.first;
+  EXPECT_EQ(parse_graph("Survey,12,2027\n" + plain + "# 1,0,1,1,0\n#2 stage,3\n"),
+            graph_of("0,0,1,1,\n"));
+}
+
+TEST(GraphFile, AQuoteThatIsNotClosedIsReadOnlyWhereItCanChangeNothing) {
+  const std::string start = "task,rank,work_us,bytes,inputs,note\n0,0,1,1,,load\n1,0,1,1,0,\"";
+  EXPECT_EQ(parse_graph(start + "\n2,0,1,1,1,plot\n"), graph_of("0,0,1,1,\n1,0,1,1,0\n2,0,1,1,1"));
+  EXPECT_THAT([&] { parse_graph(start + "cut sho"); },
+              IsRefusedSaying("line 3: a double quote is not closed"));
+}
+
+TEST(GraphFile, ARowWithTwoReadingsIsRefusedAmongShortRows) {
+  const std::string plain = "task,rank,work_us,bytes,inputs\n500,0,1,1\n0,0,1,1\n";
+  const std::string noted = "task,rank,work_us,bytes,inputs,note\n500,0,1,1\n0,0,1,1,,2027\n";
+  for (const std::string& file :
+       {plain + "1,0,5,64,500", plain + "1,0,2,500,0", plain + "1,0,5,64,500.0",
+        plain + "1,0,5,64,500\n2,0,5,\"4,096\"", plain + "1,1,200,64,0\n2,999,1,1",
+        noted + "1,0,5,64,500,", noted + "1,0,5,1,500,576", noted + "1,0,2,500,0,500",
+        std::string("task,rank,work_us,bytes,inputs\n500,0,1,1,\n\n1,0,5,64,500\n2,0,1,1"),
+        std::string("task,rank,inputs,work_us,bytes,note\n0,0,,1,1\n\n1,0,0,5,64,500")}) {
+    EXPECT_THAT([&] { parse_graph(file); }, IsRefusedSaying("line 4: a comma")) << file;
   }
+}
+
+TEST(GraphFile, ShortRowsStillRead) {
+  const Graph meant = graph_of("500,0,1,1,\n1,0,5,64,500\n");
+  for (const char* row : {"1,0,5,64, 500", "1,0,5,\"64\",500", "1,0,5,64,500 500"})
+    EXPECT_EQ(graph_of(std::string("500,0,1,1\n") + row), meant) << row;
+  EXPECT_EQ(parse_graph("task;rank;work_us;bytes;inputs\n500;0;1;1\n1;0;5;64;500"), meant);
+  EXPECT_EQ(parse_graph("task,rank,work_us,bytes,inputs,note\n500,0,1,1\n1,0,5,64,500,a"), meant);
+  EXPECT_EQ(graph_of("0,0,500,64\n1,1,500,64,0\n"), graph_of("0,0,500,64,\n1,1,500,64,0\n"));
+  for (const char* proof : {"2,0,1,4096", "2,0,1000,1", "1000,0,1,1"})
+    EXPECT_EQ(graph_of(std::string("500,0,1,1\n1,0,5,64,500\n") + proof).task(1).bytes, 64);
+}
+
+TEST(GraphFile, CommasForThousandsAmongShortRowsNeverChangeTheGraph) {
+  test::expect_property([] {
+    const auto number = rc::gen::element<std::uint64_t>(0, 7, 500, 1'000, 2'500, 64'500, 500'007);
+    std::string text = "0,0,1,1\n7,0,1,1\n500,0,1,1\n";
+    std::string exact = "0,0,1,1,\n7,0,1,1,\n500,0,1,1,\n";
+    for (int task = *rc::gen::inRange(1, 4); task > 0; --task) {
+      const std::uint64_t work = *number;
+      const std::uint64_t bytes = *number;
+      const std::string inputs = *rc::gen::element<std::string>("", "", "7", "500", "0 7");
+      text += fmt::format("{},0,{},{}{}{}\n", task, fmt::group_digits(work),
+                          fmt::group_digits(bytes), inputs.empty() ? "" : ",", inputs);
+      exact += fmt::format("{},0,{},{},{}\n", task, work, bytes, inputs);
+    }
+    const Graph meant = graph_of(exact);
+    try {
+      RC_ASSERT(graph_of(text) == meant);
+    } catch (const std::invalid_argument& refusal) {
+      RC_ASSERT(std::string_view(refusal.what()).starts_with("line "));
+    }
+  });
 }
 
 TEST(GraphFile, AValidRowIsNeverTakenForThousands) {

@@ -83,9 +83,15 @@ bool CsvReader::next() {
   return false;
 }
 
+bool CsvReader::has_stray_quotes_after(std::size_t index) const {
+  // A file that ends inside quotes has most likely been cut short.
+  return unclosed_field_ > index && row_.end() != text_.end() &&
+         row_.find_first_of(line_ends) == std::string_view::npos;
+}
+
 std::optional<std::string> CsvReader::quote_problem(
     const std::function<bool(const CsvReader&)>& is_data) const {
-  if (has_unclosed_quote_) return "a double quote is not closed";
+  if (unclosed_field_) return "a double quote is not closed";
   if (separators_in_long_fields_ == 0) return std::nullopt;
   // To reach its own column in the next row, a field has to pass a whole row's separators.
   const bool spans_a_row = separators_in_long_fields_ + 1 >= width_;
@@ -113,7 +119,7 @@ std::optional<std::string> CsvReader::quote_problem(
 void CsvReader::read_row() {
   line_ = next_line_++;
   fields_.clear();
-  has_unclosed_quote_ = false;
+  unclosed_field_.reset();
   separators_in_long_fields_ = 0;
   const std::size_t begin = at_;
   const std::size_t first = text_.find_first_not_of(separator_ == '\t' ? " " : " \t", begin);
@@ -150,7 +156,7 @@ void CsvReader::skip_quoted() {
   do {
     end = text_.find('"', end + 1);
     if (end == std::string_view::npos) {
-      has_unclosed_quote_ = true;
+      unclosed_field_ = unclosed_field_.value_or(fields_.size());
       return;
     }
   } while (text_.substr(++end).starts_with('"'));
@@ -160,7 +166,7 @@ void CsvReader::skip_quoted() {
     const bool opens_a_field = ends_field(text_.find_last_not_of(' ', end - 2)) &&
                                !ends_field(text_.find_first_not_of(' ', end));
     if (starts_with_hash_ || opens_a_field) {
-      has_unclosed_quote_ = true;
+      unclosed_field_ = unclosed_field_.value_or(fields_.size());
       return;
     }
     next_line_ += lines;

@@ -49,8 +49,9 @@ class CsvReader {
   [[nodiscard]] std::uint64_t line() const { return line_; }
   [[nodiscard]] char separator() const { return separator_; }
 
-  /// Such a quote has been read as an ordinary character.
-  [[nodiscard]] bool has_unclosed_quote() const { return has_unclosed_quote_; }
+  /// Whether the row has quotes that are not closed, but only in fields after that one, and is a
+  /// whole line. They have been read as ordinary characters.
+  [[nodiscard]] bool has_stray_quotes_after(std::size_t index) const;
   /// Why the row's quotes cannot be trusted: one is not closed, or it is closed only by a stray one
   /// in a later row. `is_data` says whether a line inside quotes would be a valid row by itself.
   [[nodiscard]] std::optional<std::string> quote_problem(
@@ -71,7 +72,7 @@ class CsvReader {
   std::string_view row_;
   std::vector<std::string_view> fields_;
   bool starts_with_hash_ = false;
-  bool has_unclosed_quote_ = false;
+  std::optional<std::size_t> unclosed_field_;  ///< The first.
   std::size_t separators_in_long_fields_ = 0;  ///< In those of several lines.
 };
 

@@ -1,6 +1,7 @@
 // The two grammars of a hosts file. Each gives rows of cells, whose values are not yet checked.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -57,6 +58,7 @@ class Header {
   /// A cell that is read and holds something like ### or #SPILL!, which would pass for a comment.
   [[nodiscard]] std::optional<std::string_view> spreadsheet_error(const CsvReader& csv) const;
 
+  [[nodiscard]] bool has(Column column) const { return std::ranges::count(columns_, column) > 0; }
   [[nodiscard]] char separator() const { return separator_; }
   [[nodiscard]] std::uint64_t line() const { return line_; }
   [[nodiscard]] std::size_t width() const { return columns_.size(); }

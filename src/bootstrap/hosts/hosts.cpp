@@ -5,11 +5,13 @@
 
 #include <algorithm>
 #include <map>
+#include <stdexcept>
 
 #include "bootstrap/address.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/hosts/host_rows.hpp"
 #include "bootstrap/hosts/node_list.hpp"
+#include "bootstrap/hosts/number.hpp"
 #include "bootstrap/text.hpp"
 
 namespace landfall {
@@ -50,16 +52,17 @@ std::string plain_text(std::string_view bytes, std::string_view source) {
                            : "there is a terminal's colour code: write the file without colours");
 }
 
-std::uint32_t read_number(std::string_view text, std::string_view what, NumberRange allowed) {
-  // A spreadsheet may save a whole number as 7000.00.
-  const std::size_t point = text.find('.');
-  const bool is_whole = point != std::string_view::npos && text.size() - point <= 3 &&
-                        trim(text.substr(point + 1), "0").empty();
-  const auto number = parse_number<std::uint32_t>(is_whole ? text.substr(0, point) : text);
-  if (!number || *number < allowed.first || *number > allowed.last) {
-    refuse("{} is not {} from {} to {}", quote(text), what, allowed.first, allowed.last);
+std::uint32_t read_number(std::string_view text, char separator, std::string_view what,
+                          NumberRange allowed) {
+  std::string cause;
+  try {
+    const std::uint64_t number = read_whole_number(text, separator);
+    if (number >= allowed.first && number <= allowed.last)
+      return static_cast<std::uint32_t>(number);
+  } catch (const std::invalid_argument& problem) {
+    cause = fmt::format(", since it {}", problem.what());
   }
-  return *number;
+  refuse("{} is not {} from {} to {}{}", quote(text), what, allowed.first, allowed.last, cause);
 }
 
 /// Moves the port of "host:port" or "[address]:port" to its own cell.
@@ -112,13 +115,16 @@ void check_host(const std::string& host) {
 /// The slots so far, by rank.
 class SlotTable {
  public:
+  /// A table with another separator may have decimal commas.
+  explicit SlotTable(char separator = ',') : separator_(separator) {}
+
   void add(Row row) {
     const std::string_view user = split_off_user(row);
     split_off_port(row);
-    const auto number = [&row](Column column, std::string_view what, NumberRange allowed,
-                               std::uint32_t otherwise) {
+    const auto number = [&](Column column, std::string_view what, NumberRange allowed,
+                            std::uint32_t otherwise) {
       const std::string_view text = cell_of(row, column);
-      return text.empty() ? otherwise : read_number(text, what, allowed);
+      return text.empty() ? otherwise : read_number(text, separator_, what, allowed);
     };
     // The floor catches MPICH's "host:4", where the number counts ranks.
     const auto port = number(Column::port, "a port (for a count, write slots=N)", {1024, 65535}, 0);
@@ -163,6 +169,7 @@ class SlotTable {
     if (!is_new) refuse("rank {} has port {} of {} already", owner->second, slot.port, slot.host);
   }
 
+  char separator_;
   std::map<Rank, HostSlot> slots_;
   std::map<std::pair<std::string, std::uint16_t>, Rank> owners_;
   Rank next_rank_ = 0;
@@ -171,10 +178,10 @@ class SlotTable {
 };
 
 /// Whether what `read` returns is a valid row.
-bool gives_a_host(auto read) {
+bool gives_a_host(auto read, char separator = ',') {
   try {
     const std::optional<Row> row = read();
-    if (row) SlotTable().add(*row);
+    if (row) SlotTable(separator).add(*row);
     return row.has_value();
   } catch (const Exception&) {
     return false;
@@ -204,12 +211,13 @@ bool might_be_a_host(const CsvReader& csv, const Header& header, bool follows_a_
     std::optional<Row> row = header.read_row(csv);
     return row && has_digit(cell_of(*row, Column::host)) ? row : std::nullopt;
   };
-  return gives_a_host([&] { return read_plain_row(words); }) || gives_a_host(row_of_numbered_host);
+  return gives_a_host([&] { return read_plain_row(words); }) ||
+         gives_a_host(row_of_numbered_host, header.separator());
 }
 
 void add_table_row(const CsvReader& csv, const Header& header, SlotTable& table) {
   const auto has_host = [&](const CsvReader& line) {
-    return gives_a_host([&] { return header.read_row(line); });
+    return gives_a_host([&] { return header.read_row(line); }, header.separator());
   };
   const std::string_view first = *std::ranges::find_if_not(csv.fields(), &std::string_view::empty);
   if (const auto error = header.spreadsheet_error(csv)) {
@@ -232,11 +240,16 @@ void add_table_row(const CsvReader& csv, const Header& header, SlotTable& table)
   if (const auto problem = csv.quote_problem(has_host); problem && !has_quotes_only_in_comment) {
     refuse("{}", *problem);
   }
-  if (const std::optional<Row> row = header.read_row(csv)) table.add(*row);
+  std::optional<Row> row = header.read_row(csv);
+  if (!row) return;
+  table.add(*row);
+  // It may mean none, one or "as above", and the choice numbers all later ranks.
+  if (header.has(Column::slots) && cell_of(*row, Column::slots).empty())
+    refuse("the number of slots is missing: write it, even if it is 1, or remove the row");
 }
 
 SlotTable read_table(std::string_view text, const Header& header, std::string_view source) {
-  SlotTable table;
+  SlotTable table(header.separator());
   bool follows_a_header = false;
   for (CsvReader csv(text, header.separator()); csv.next();) {
     at_line(source, csv.line(), [&] {

@@ -4,10 +4,7 @@
 #include <array>
 #include <filesystem>
 #include <fstream>
-#include <functional>
-#include <map>
 #include <optional>
-#include <set>
 #include <stdexcept>
 #include <system_error>
 #include <utility>
@@ -23,25 +20,27 @@
 #include <fmt/ranges.h>
 
 #include "bootstrap/hosts/csv.hpp"
-#include "replay/graph/number.hpp"
+#include "bootstrap/hosts/number.hpp"
+#include "replay/graph/columns.hpp"
+#include "replay/graph/thousands.hpp"
 
 namespace landfall::replay {
 namespace {
 
 using bootstrap::CsvReader;
+using bootstrap::is_whole_number;
+using namespace columns;
 
-enum Column : std::uint8_t { task_id, rank, work_us, bytes, inputs };
-constexpr std::array<std::string_view, 5> column_names{"task", "rank", "work_us", "bytes",
-                                                       "inputs"};
 constexpr std::size_t absent = SIZE_MAX;
 constexpr int most_title_rows = 50;
 constexpr std::size_t io_bytes = 1 << 20;
 
-/// Where each column is in a row.
-using Layout = std::array<std::size_t, column_names.size()>;
+[[noreturn]] void refuse(std::uint64_t line, const std::string& problem) {
+  throw std::invalid_argument(fmt::format("line {}: {}", line, problem));
+}
 
 [[noreturn]] void refuse(const CsvReader& csv, const std::string& problem) {
-  throw std::invalid_argument(fmt::format("line {}: {}", csv.line(), problem));
+  refuse(csv.line(), problem);
 }
 
 /// A value as it is safe to show on a terminal.
@@ -78,19 +77,6 @@ std::optional<Layout> read_header(const CsvReader& csv) {
   return layout;
 }
 
-bool is_number(std::string_view text, char separator) {
-  try {
-    read_whole_number(text, separator);
-    return true;
-  } catch (const std::invalid_argument&) {
-    return false;
-  }
-}
-
-bool is_padded(std::string_view number) {
-  return number.size() > 1 && number[0] == '0' && absl::ascii_isdigit(number[1]);
-}
-
 /// Of a table that was pasted from Markdown.
 bool is_fence(const CsvReader& csv) { return csv.field(0).starts_with("```"); }
 
@@ -104,27 +90,21 @@ bool looks_like_a_comment(const CsvReader& csv) {
 
 class Parser {
  public:
-  Parser(CsvReader at_header, const Layout& layout, Warn warn)
-      : warn_(std::move(warn)),
-        csv_(std::move(at_header)),
-        header_(csv_.fields()),
-        width_(csv_.width()),
-        layout_(layout) {}
+  Parser(CsvReader at_header, const Layout& layout)
+      : csv_(std::move(at_header)), header_(csv_.fields()), width_(csv_.width()), layout_(layout) {}
 
   /// `above` is at the start of the text.
   Graph parse(CsvReader above) && {
-    while (above.next() && above.line() < csv_.line()) skip(above);
-    tell_of_skipped_tasks("it is above the header");
+    while (above.next() && above.line() < csv_.line()) skip(above, "above the header");
     while (csv_.next()) {
       if (csv_.fields() == header_) continue;
       if (is_comment()) {
-        skip(csv_);
+        skip(csv_, "part of a comment");
       } else {
         add_row();
       }
     }
-    refuse_wide_rows();
-    tell_of_skipped_tasks("it is part of a comment");
+    thousands_.finish();
     if (graph_.size() == 0) throw std::invalid_argument("there is a header but no task");
     return std::move(graph_);
   }
@@ -134,25 +114,18 @@ class Parser {
     return std::ranges::find(layout_, index) != layout_.end();
   }
 
-  enum class Doubt : std::uint8_t { rounding, quote, label, overflow };
-
-  void doubt(Doubt kind, const std::string& text) {
-    if (warn_ && doubts_told_.insert(kind).second)
-      warn_(fmt::format("line {}: {}", csv_.line(), text));
-  }
-
   [[nodiscard]] std::ptrdiff_t count_numbers(const CsvReader& csv) const {
-    return std::ranges::count_if(std::array{task_id, rank, work_us, bytes}, [&](Column column) {
-      return is_number(csv.field(layout_[column]), csv.separator());
+    return std::ranges::count_if(number_columns, [&](Column column) {
+      return is_whole_number(csv.field(layout_[column]), csv.separator());
     });
   }
 
   /// A remark may hold a number or two, and a task may have one that is damaged.
   [[nodiscard]] bool has_a_task(const CsvReader& csv) const { return count_numbers(csv) >= 3; }
 
-  /// Notes each line of a title or a comment that has a task's numbers, apart from one that its
-  /// mark spoils.
-  void skip(const CsvReader& row) {
+  /// Refuses a line of a title or a comment that has a task's numbers, apart from one that its mark
+  /// spoils.
+  void skip(const CsvReader& row, std::string_view place) const {
     // No number starts with "# ", though a label may.
     if (row.is_plain_comment() && is_ours(0)) return;
     const bool spoils_a_number = is_ours(0) && layout_[inputs] != 0;
@@ -160,39 +133,24 @@ class Parser {
     const std::string text = absl::StrReplaceAll(std::string(row.row()), {{"\r\n", "\n"}});
     for (const auto line : absl::StrSplit(text, absl::ByAnyChar("\r\n"))) {
       CsvReader alone({line.data(), line.size()}, row.separator());
-      if (alone.next() && count_numbers(alone) >= (spoils_a_number ? 3 : 4))
-        skipped_tasks_.push_back(number);
+      if (alone.next() && count_numbers(alone) >= (spoils_a_number ? 3 : 4)) {
+        refuse(number,
+               fmt::format("this looks like a task, but is {}. If it is no task, delete it{}",
+                           place, is_ours(0) ? R"(, or start the line with a bare "# ")" : ""));
+      }
       ++number;
     }
   }
 
-  void tell_of_skipped_tasks(std::string_view why) {
-    const std::vector<std::uint64_t> lines = std::exchange(skipped_tasks_, {});
-    if (!warn_ || lines.empty()) return;
-    warn_(fmt::format(
-        "line {}: this looks like a task, but is skipped because {}{}", lines.front(), why,
-        lines.size() == 1
-            ? ""
-            : fmt::format(" ({} such lines, up to line {})", lines.size(), lines.back())));
-  }
-
   /// In an extra first column, a # may as well start a label.
-  [[nodiscard]] bool is_comment() {
+  [[nodiscard]] bool is_comment() const {
     if (is_fence(csv_)) return !has_a_task(csv_);
     if (!csv_.field(0).starts_with('#') || is_ours(0)) return looks_like_a_comment(csv_);
     if (csv_.is_plain_comment()) return true;
     if (!looks_like_a_comment(csv_)) return false;
     if (!has_a_task(csv_) || (csv_.starts_with_hash() && count_numbers(csv_) < 4)) return true;
-    // In quotes, "#2 image" is a label. But a spreadsheet also quotes a row that is commented out.
-    if (!csv_.starts_with_hash() && !csv_.field(0).starts_with("# ")) {
-      doubt(Doubt::label,
-            fmt::format("{} is read as a task's label. Start the row with a bare \"# \" "
-                        "if it is a comment",
-                        shown(csv_.field(0))));
-      return false;
-    }
-    refuse(csv_, fmt::format("{} may be a label or start a comment: start a comment with a bare "
-                             "\"# \", and a label without #",
+    // Quotes prove nothing, since a spreadsheet also quotes a row that is commented out.
+    refuse(csv_, fmt::format("{} may be a label or start a comment: remove the #, or the row",
                              shown(csv_.field(0))));
   }
 
@@ -210,81 +168,29 @@ class Parser {
     return true;
   }
 
-  /// A separator within a value moves what follows it into the next column.
-  void check_for_shifted_fields() {
-    // A spreadsheet pads the header for inputs that were separated like fields.
-    if (const std::size_t next = layout_[inputs] + 1;
-        next == header_.size() && next < csv_.fields().size() &&
-        is_number(csv_.field(next), csv_.separator())) {
-      doubt(Doubt::overflow, fmt::format("{} is ignored, since its column has no name. If it is an "
-                                         "input, separate inputs with spaces",
-                                         shown(csv_.field(next))));
-    }
-    // Some files pad their tasks' numbers with zeros.
-    pads_with_zeros_ = pads_with_zeros_ || is_padded(field(task_id));
-    if (is_padded(field(inputs)) && !pads_with_zeros_ && layout_[inputs] > 0 &&
-        are_one_number(csv_.field(layout_[inputs] - 1), field(inputs))) {
-      refuse_thousands(csv_.line());
-    }
-    least_width_ = std::min(least_width_, csv_.width());
-    if (csv_.width() <= width_) return;
-    const auto pair =
-        std::ranges::adjacent_find(csv_.fields(), std::bind_front(&Parser::are_one_number, this));
-    // With one field fewer, the row must still have all its numbers.
-    const std::size_t last =
-        std::max({layout_[task_id], layout_[rank], layout_[work_us], layout_[bytes]});
-    if (pair == csv_.fields().end() || csv_.fields().size() < last + 2 ||
-        has_only_notes_to_spare()) {
-      plain_widths_.insert(csv_.width());
-    } else {
-      doubtful_lines_.emplace(csv_.width(), csv_.line());
-    }
-  }
-
-  /// Commas within numbers would have pushed the last value, or its end, into one of these fields.
-  [[nodiscard]] bool has_only_notes_to_spare() const {
-    const std::size_t first = std::ranges::max(layout_) + 1;
-    for (std::size_t i = first; i < first + csv_.width() - width_; ++i) {
-      if (i >= csv_.fields().size() || csv_.field(i).empty() ||
-          !absl::ascii_isalpha(csv_.field(i).front()))
-        return false;
-    }
-    return true;
-  }
-
-  [[nodiscard]] bool are_one_number(std::string_view left, std::string_view right) const {
-    return csv_.separator() == ',' && left.size() <= 3 && !left.starts_with('0') &&
-           right.substr(0, right.find('.')).size() == 3 &&
-           is_number(fmt::format("{},{}", left, right), ',');
-  }
-
-  /// Some files end every row but the header with a separator.
-  void refuse_wide_rows() {
-    if (plain_widths_.contains(least_width_)) doubtful_lines_.erase(least_width_);
-    std::uint64_t first = UINT64_MAX;
-    for (const auto& [width, line] : doubtful_lines_) first = std::min(first, line);
-    if (!doubtful_lines_.empty()) refuse_thousands(first);
-  }
-
-  [[noreturn]] static void refuse_thousands(std::uint64_t line) {
-    throw std::invalid_argument(
-        fmt::format("line {}: a comma here may group thousands, as in 64,000. Write numbers in "
-                    "plain digits, and give the row no more fields than the header",
-                    line));
+  /// A spreadsheet pads the header for inputs that were separated like fields.
+  void refuse_inputs_in_the_next_column() const {
+    const std::size_t next = layout_[inputs] + 1;
+    if (next < header_.size() && !header_[next].empty()) return;
+    const std::string_view text = csv_.field(next);
+    if (text.empty() || !is_whole_number(text.substr(0, text.find(' ')), csv_.separator())) return;
+    refuse(csv_, fmt::format("{} is in a column without a name, right after the inputs: separate "
+                             "inputs with spaces, or name the column",
+                             shown(text)));
   }
 
   void add_row() {
-    if (csv_.has_unclosed_quote()) {
-      doubt(Doubt::quote, "a double quote is not closed, so it is read as an ordinary character");
-    } else if (const auto problem =
-                   csv_.quote_problem([this](auto& line) { return has_a_task(line); })) {
-      refuse(csv_, *problem);
+    // In a note that follows the task, as a ditto mark, a quote can have moved none of its fields.
+    if (!csv_.has_stray_quotes_after(last_of_ours_)) {
+      if (const auto problem = csv_.quote_problem([this](auto& line) { return has_a_task(line); }))
+        refuse(csv_, *problem);
     }
     if (csv_.fields().size() > width_) {
       refuse(csv_, fmt::format("{} fields under a header of {}: separate inputs with spaces",
                                csv_.fields().size(), width_));
     }
-    check_for_shifted_fields();
+    thousands_.check(csv_);
+    refuse_inputs_in_the_next_column();
     if (graph_.size() == max_tasks) refuse(csv_, fmt::format("more than {} tasks", max_tasks));
     const Task task{.id = number(task_id, UINT64_MAX),
                     .rank = static_cast<std::uint32_t>(number(rank, UINT32_MAX)),
@@ -354,43 +260,30 @@ class Parser {
 
   [[nodiscard]] std::string_view field(Column column) const { return csv_.field(layout_[column]); }
 
-  [[nodiscard]] std::uint64_t number(Column column, std::uint64_t most) {
+  [[nodiscard]] std::uint64_t number(Column column, std::uint64_t most) const {
     const std::uint64_t value = number(column_names[column], field(column));
     if (value <= most) return value;
     refuse(csv_, fmt::format("{} {} is over the limit of {}", column_names[column], value, most));
   }
 
-  [[nodiscard]] std::uint64_t number(std::string_view name, std::string_view text) {
+  [[nodiscard]] std::uint64_t number(std::string_view name, std::string_view text) const {
     try {
-      const std::uint64_t value = read_whole_number(text, csv_.separator());
-      if (may_be_rounded(text)) {
-        doubt(Doubt::rounding, fmt::format("{} {} is read as {}. If a spreadsheet has rounded such "
-                                           "numbers, format the column to show every digit",
-                                           name, shown(text), value));
-      }
-      return value;
+      return bootstrap::read_whole_number(text, csv_.separator());
     } catch (const std::invalid_argument& problem) {
       refuse(csv_, fmt::format("{} {} {}", name, shown(text), problem.what()));
     }
   }
 
-  Warn warn_;
-  std::set<Doubt> doubts_told_;
-  std::vector<std::uint64_t> skipped_tasks_;
   CsvReader csv_;
   std::vector<std::string_view> header_;
   std::size_t width_;
   Layout layout_;
+  std::size_t last_of_ours_ = std::ranges::max(layout_);
+  ThousandsCheck thousands_{layout_, width_};
   Graph graph_;
   absl::flat_hash_map<std::uint64_t, Row> rows_by_id_;
   std::vector<Row> inputs_;
   bool groups_with_spaces_ = false;
-  bool pads_with_zeros_ = false;
-  std::size_t least_width_ = SIZE_MAX;
-  /// Of the rows wider than the header: the first of each width that may group thousands, and the
-  /// widths of those that cannot.
-  std::map<std::size_t, std::uint64_t> doubtful_lines_;
-  std::set<std::size_t> plain_widths_;
   std::uint64_t total_work_us_ = 0;
   std::uint64_t total_bytes_ = 0;
   std::uint64_t total_of_lone_inputs_ = 0;  ///< A spreadsheet's sum takes any others for text.
@@ -405,7 +298,7 @@ bool looks_like_a_task(const CsvReader& csv) {
 
 }  // namespace
 
-Graph parse_graph(std::string bytes, const Warn& warn) {
+Graph parse_graph(std::string bytes) {
   const std::optional<std::string> text = bootstrap::to_utf8(std::move(bytes));
   if (!text) throw std::invalid_argument("the file starts as UTF-16 but is not valid UTF-16");
   if (text->empty()) throw std::invalid_argument("the file is empty");
@@ -416,7 +309,7 @@ Graph parse_graph(std::string bytes, const Warn& warn) {
       if (looks_like_a_comment(csv)) continue;
       ++row;
       if (const auto layout = read_header(csv))
-        return Parser(csv, *layout, warn).parse({*text, separator});
+        return Parser(csv, *layout).parse({*text, separator});
       if (looks_like_a_task(csv)) refuse(csv, "a task comes before " + expected);
     }
   }
@@ -433,9 +326,7 @@ Graph read_graph(const std::string& path) {
   }
   if (!file.eof()) throw std::system_error(errno, std::generic_category(), "cannot read " + path);
   try {
-    return parse_graph(std::move(bytes), [&](const std::string& text) {
-      fmt::print(stderr, "landfall: {}: {}\n", path, text);
-    });
+    return parse_graph(std::move(bytes));
   } catch (const std::invalid_argument& problem) {
     throw std::invalid_argument(fmt::format("{}: {}", path, problem.what()));
   }

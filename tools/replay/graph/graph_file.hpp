@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdio>
-#include <functional>
 #include <span>
 #include <string>
 
@@ -9,13 +8,11 @@
 
 namespace landfall::replay {
 
-using Warn = std::function<void(const std::string&)>;
+/// Reads the text of a graph file in linear time. Throws std::invalid_argument, naming the line, at
+/// whatever is wrong or could stand for two graphs.
+Graph parse_graph(std::string bytes);
 
-/// Reads the text of a graph file in linear time. Throws std::invalid_argument, naming the line.
-/// `warn` hears of the first row of each kind that it reads, but that may be a mistake.
-Graph parse_graph(std::string bytes, const Warn& warn = {});
-
-/// The same from a file, or from standard input if `path` is "-". It warns on standard error.
+/// The same from a file, or from standard input if `path` is "-".
 Graph read_graph(const std::string& path);
 
 /// Streams a graph file. Throws std::system_error if it cannot write.

@@ -1,4 +1,4 @@
-#include "replay/graph/number.hpp"
+#include "bootstrap/hosts/number.hpp"
 
 #include <algorithm>
 #include <charconv>
@@ -13,12 +13,18 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
-namespace landfall::replay {
+namespace landfall::bootstrap {
 namespace {
 
-/// A spreadsheet rounds what it shows as 2.68E+08 to this many digits or more, and "1e6" is typed.
+/// A spreadsheet rounds what it shows as 2.68E+08 to this many digits, or to fewer in a narrow
+/// column. A person or a program writes "1e6" or "1e+06", and means it.
 constexpr std::size_t digits_of_a_rounded_number = 3;
 constexpr int most_digits = 20;
+
+struct RoundedNumber : std::invalid_argument {
+  RoundedNumber()
+      : invalid_argument("may have been rounded: format the column to show every digit") {}
+};
 
 bool is_digits(const std::string& text) {
   return !text.empty() && std::ranges::all_of(text, absl::ascii_isdigit);
@@ -57,9 +63,9 @@ std::uint64_t read_scientific(const std::string& text, std::size_t e, const char
   if (exponent > most_digits) throw std::invalid_argument("is too large");
 
   std::ptrdiff_t zeros = exponent - std::ssize(fraction);
-  if (zeros > 0 && digits.size() >= digits_of_a_rounded_number) {
-    throw std::invalid_argument("may have been rounded: format the column to show every digit");
-  }
+  const bool is_a_spreadsheets =
+      text.find("E+") == e || digits.size() >= digits_of_a_rounded_number;
+  if (zeros > 0 && is_a_spreadsheets) throw RoundedNumber();
   for (; zeros < 0 && digits.ends_with('0') && digits.size() > 1; ++zeros) digits.pop_back();
   if (zeros < 0) throw std::invalid_argument("is not a whole number");
   return read_digits(digits.append(zeros, '0'));
@@ -101,12 +107,15 @@ std::uint64_t read_whole_number(std::string_view text, char separator) {
   return read_formatted(std::string(text), separator);
 }
 
-bool may_be_rounded(std::string_view text) {
-  const std::size_t e = text.find("E+");
-  int exponent = 0;
-  return e != std::string_view::npos &&
-         absl::SimpleAtoi(std::string(text.substr(e + 2)), &exponent) &&
-         exponent >= std::count_if(text.begin(), text.begin() + e, absl::ascii_isdigit);
+bool is_whole_number(std::string_view text, char separator) {
+  try {
+    read_whole_number(text, separator);
+    return true;
+  } catch (const RoundedNumber&) {
+    return true;
+  } catch (const std::invalid_argument&) {
+    return false;
+  }
 }
 
-}  // namespace landfall::replay
+}  // namespace landfall::bootstrap
