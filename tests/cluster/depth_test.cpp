@@ -127,6 +127,7 @@ class Depth : public testing::TestWithParam<Size> {
         others(bench);
       }
       job.await("over");
+      std::ignore = Error(node.close());  // Some sends without a callback are never received.
     });
     if (direct) direct();
     job.await("over");
@@ -525,6 +526,7 @@ TEST(Turns, TakeOnlyAPartOfAFullWindowOfSmallFrames) {
       job.mark("sent");
       catch_up(node, 0);
       job.await("over");
+      std::ignore = Error(node.close());  // Its sends are never received.
       return;
     }
     // Each look asks for the next, so at most two turns lie between them.

@@ -105,7 +105,30 @@ for _, life, words in lines["restored"] + lines["saved"] + lines["finished"]:
 rule(has_rival or done, "nobody finished")
 rule(has_rival or not done or not glob.glob("saves/checkpoint-[1-9]*"), "finish left a checkpoint")
 failed = {life for _, life, _ in lines["failed"]}
+
+# The final commit was made in a view whose members all called finish, up to the first to succeed.
+killed = {pids.get(words[0]) for _, _, words in lines["killed"]}
+finishers_in: defaultdict[int, set[int]] = defaultdict(set)
+for _, life, words in lines["finish"]:
+    if run[life] == "0":
+        finishers_in[int(words[0])].add(life)
+first_success = min(
+    (int(words[0]) for _, life, words in lines["finished"] if (run[life], words[1]) == ("0", "ok")),
+    default=1 << 64,
+)
+last_views = [
+    lives
+    for each, lives in finishers_in.items()
+    if each <= first_success and len(lives) == agreed["view", "0", str(each)][1].count(",")
+]
+may_lack_results = any(lives - done or lives & killed for lives in last_views)
+lacks_results = last_views and all(lives - done for lives in last_views)
+
 for _, _, (name, status, pid) in lines["status"]:
+    if name == "launcher0" and may_lack_results:
+        rule(status != "None", "the launcher hangs")
+        rule(status != "0" or not lacks_results, "status 0, with a rank lost after the last commit")
+        continue
     is_explained = pids.get(pid) in failed or (has_rival and status in ("8", "9"))
     rule(
         status in ("0", "-9") or (is_explained and status != "None"),

@@ -95,6 +95,8 @@ def is_over() -> bool:
 
 
 def send(pid: int, number: int) -> None:
+    if number == signal.SIGKILL:
+        note(f"killed {pid}")
     with contextlib.suppress(ProcessLookupError):
         os.kill(pid, number)
 
