@@ -60,11 +60,12 @@ class LANDFALL_API View {
   /// The last commit before this view began, if there was one.
   [[nodiscard]] const std::optional<Commit>& committed() const;
   /// Enters `commit` in the job's log, so that later views start from it. Call it once all have
-  /// saved their data. Within a view, a number that is not above the last one succeeds and changes
-  /// nothing, so any number of members may call it. It succeeds once the entry would outlive the
+  /// saved their data. Any number of members may make the same commit, and one that a higher number
+  /// of this view has overtaken changes nothing. It succeeds once the entry would outlive the
   /// keeper, for which a keeper that runs by itself waits until every member has a copy.
   ///
-  /// Fails with `revoked` if the log has ended this view or one of its members first. After any
+  /// Fails with `revoked` if the log has ended this view or one of its members first, and with
+  /// `invalid_argument` if this view has committed the same number with another note. After any
   /// other failure the outcome is unknown, until the next view's `committed` tells.
   void commit(Commit commit, Callback callback) const;
 

@@ -135,12 +135,12 @@ std::optional<Entry> Arbiter::decide(Clock::time_point now, Clock::duration repl
 std::optional<Entry> Arbiter::commit() const {
   if (!job_.is_view_whole()) return std::nullopt;
   for (const Reporter& reporter : reporters_) {
-    const wire::ViewReport& report = reporter.report;
-    if (!report.commit || report.view != job_.view().number) continue;
-    if (job_.has_committed(report.view, *report.commit)) continue;
-    if (*report.commit == final_commit && may_finish_ && !may_finish_(job_)) continue;
-    Entry entry = entry_for_job(Entry::Kind::commit, *report.commit);
-    entry.text = report.note;
+    const std::optional<wire::Commit>& commit = reporter.report.commit;
+    if (!commit || commit->view != job_.view().number) continue;
+    if (job_.has_committed(commit->view, commit->number)) continue;
+    if (commit->number == final_commit && may_finish_ && !may_finish_(job_)) continue;
+    Entry entry = entry_for_job(Entry::Kind::commit, commit->number);
+    entry.text = commit->note;
     return entry;
   }
   return std::nullopt;

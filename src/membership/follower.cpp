@@ -127,11 +127,12 @@ const ViewStart* Follower::take_new_view() {
   return &job_.view();
 }
 
-std::optional<bool> Follower::has_committed(std::uint64_t view, std::uint64_t number) const {
-  if (settled_.has_committed(view, number)) return true;
-  const bool is_possible = job_.view().number == view && job_.is_view_whole();
-  if (!is_possible && !job_.has_committed(view, number)) return false;
-  return std::nullopt;
+Follower::Fate Follower::fate_of(const wire::Commit& commit) const {
+  if (settled_.contradicts(commit)) return Fate::contradicted;
+  if (settled_.has_committed(commit.view, commit.number)) return Fate::entered;
+  const bool is_possible = job_.view().number == commit.view && job_.is_view_whole();
+  return is_possible || job_.has_committed(commit.view, commit.number) ? Fate::open
+                                                                       : Fate::too_late;
 }
 
 }  // namespace landfall::membership

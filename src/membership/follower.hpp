@@ -23,6 +23,14 @@ class Follower {
     refused,  ///< Its log is not the one that this process has followed.
   };
 
+  /// What has become of a commit.
+  enum class Fate : std::uint8_t {
+    open,
+    entered,       ///< It or a higher number of its view is settled.
+    contradicted,  ///< Its number is settled with another note.
+    too_late,      ///< Its view has ended without it.
+  };
+
   /// `entries` are those of the job that `join` has seen, from its founding on.
   Follower(const wire::Member& self, const std::vector<Entry>& entries);
 
@@ -44,8 +52,7 @@ class Follower {
   [[nodiscard]] std::uint64_t taken_view() const { return taken_view_; }
   /// The newest view that the keeper has called over, or 0.
   [[nodiscard]] std::uint64_t ended_view() const { return ended_view_; }
-  /// Whether that view has committed that number. Empty until that is settled, or ruled out.
-  [[nodiscard]] std::optional<bool> has_committed(std::uint64_t view, std::uint64_t number) const;
+  [[nodiscard]] Fate fate_of(const wire::Commit& commit) const;
 
  private:
   [[nodiscard]] bool has_a_new_view() const;

@@ -39,6 +39,11 @@ void Job::apply(Entry::Kind kind, const wire::Member& member) {
   has_finished_[member.rank] = false;
 }
 
+void Job::commit(std::uint64_t number, const std::string& note) {
+  checkpoint_ = {view_.number, number, note};
+  hashes_of_notes_[{view_.number, number}] = std::hash<std::string>()(note);
+}
+
 std::vector<wire::Member> Job::holders() const {
   std::vector<wire::Member> holders;
   for (Rank rank = 0; rank < size(); ++rank) {
@@ -63,8 +68,13 @@ Roster Job::places() const {
 }
 
 bool Job::has_committed(std::uint64_t view, std::uint64_t number) const {
-  const auto highest = highest_commits_.find(view);
-  return highest != highest_commits_.end() && highest->second >= number;
+  const auto next = hashes_of_notes_.lower_bound({view, number});
+  return next != hashes_of_notes_.end() && next->first.first == view;
+}
+
+bool Job::contradicts(const wire::Commit& commit) const {
+  const auto same = hashes_of_notes_.find({commit.view, commit.number});
+  return same != hashes_of_notes_.end() && same->second != std::hash<std::string>()(commit.note);
 }
 
 bool Job::is_done() const { return checkpoint_ && checkpoint_->number == final_commit; }

@@ -8,16 +8,13 @@
 #include <vector>
 
 #include "membership/transcript.hpp"
+#include "wire/view_report.hpp"
 
 namespace landfall::membership {
 
 using Roster = std::vector<wire::Member>;
 
-struct Checkpoint {
-  std::uint64_t view = 0;  ///< In which it was committed.
-  std::uint64_t number = 0;
-  std::string note{};
-};
+using Checkpoint = wire::Commit;
 
 /// A job as it was when a view began.
 struct ViewStart {
@@ -55,10 +52,7 @@ class Job {
     view_ = {number, places(), endings_, checkpoint_};
     if (!is_done()) workers_ = view_.places;
   }
-  void commit(std::uint64_t number, const std::string& note) {
-    checkpoint_ = {view_.number, number, note};
-    highest_commits_[view_.number] = number;
-  }
+  void commit(std::uint64_t number, const std::string& note);
 
   [[nodiscard]] std::uint64_t stage() const { return stage_; }
   /// See bootstrap/program.hpp.
@@ -119,6 +113,8 @@ class Job {
   [[nodiscard]] const std::optional<Checkpoint>& checkpoint() const { return checkpoint_; }
   /// Whether that view has committed this number or a higher one.
   [[nodiscard]] bool has_committed(std::uint64_t view, std::uint64_t number) const;
+  /// Whether that view has committed this number with another note.
+  [[nodiscard]] bool contradicts(const wire::Commit& commit) const;
   /// Whether the program has said that its work is done.
   [[nodiscard]] bool is_done() const;
 
@@ -137,7 +133,8 @@ class Job {
   std::uint64_t changes_ = 0;
   ViewStart view_;
   std::optional<Checkpoint> checkpoint_;
-  std::map<std::uint64_t, std::uint64_t> highest_commits_;  ///< By view.
+  /// By view and number.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, std::size_t> hashes_of_notes_;
   Transcript transcript_;
   std::uint64_t length_at_last_change_ = 1;
 };

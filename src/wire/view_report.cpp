@@ -9,7 +9,8 @@ namespace {
 struct Header {
   std::uint64_t changes = 0;
   std::uint64_t view = 0;
-  std::uint64_t commit = 0;
+  std::uint64_t commit_view = 0;
+  std::uint64_t commit_number = 0;
   std::uint32_t unreachable = 0;
   std::uint32_t closed = 0;
   std::uint32_t broken = 0;
@@ -27,7 +28,7 @@ struct Header {
   std::uint32_t call_ms = 0;
   std::uint64_t vouched_changes = 0;
 };
-static_assert(sizeof(Header) == 128);
+static_assert(sizeof(Header) == 136);
 
 std::vector<Rank> take_ranks(std::string_view& bytes, std::size_t count) {
   std::vector<Rank> ranks(count);
@@ -38,9 +39,11 @@ std::vector<Rank> take_ranks(std::string_view& bytes, std::size_t count) {
 }  // namespace
 
 std::string encode(const ViewReport& report) {
+  const Commit commit = report.commit.value_or(Commit{});
   const Header header{report.changes,
                       report.view,
-                      report.commit.value_or(0),
+                      commit.view,
+                      commit.number,
                       static_cast<std::uint32_t>(report.unreachable.size()),
                       static_cast<std::uint32_t>(report.closed.size()),
                       static_cast<std::uint32_t>(report.broken.size()),
@@ -62,7 +65,7 @@ std::string encode(const ViewReport& report) {
   append(bytes, std::as_bytes(std::span(report.unreachable)));
   append(bytes, std::as_bytes(std::span(report.closed)));
   append(bytes, std::as_bytes(std::span(report.broken)));
-  return bytes + report.note;
+  return bytes + commit.note;
 }
 
 std::optional<ViewReport> decode_view_report(std::string_view bytes) {
@@ -71,25 +74,27 @@ std::optional<ViewReport> decode_view_report(std::string_view bytes) {
   bytes.remove_prefix(sizeof header);
   if (bytes.size() / sizeof(Rank) < std::size_t{header.unreachable} + header.closed + header.broken)
     return std::nullopt;
-  return ViewReport{header.changes,
-                    header.view,
-                    header.is_over != 0,
-                    header.is_ready != 0,
-                    header.peer_timeout_ms,
-                    take_ranks(bytes, header.unreachable),
-                    take_ranks(bytes, header.closed),
-                    take_ranks(bytes, header.broken),
-                    header.has_commit != 0 ? std::optional(header.commit) : std::nullopt,
-                    std::string(bytes),
-                    header.legacy,
-                    header.keeper,
-                    header.term,
-                    header.is_settling != 0,
-                    header.call_ms,
-                    header.uses_views != 0,
-                    header.knows_a_sure_keeper != 0,
-                    header.knows_more != 0,
-                    header.vouched_changes};
+  return ViewReport{
+      header.changes,
+      header.view,
+      header.is_over != 0,
+      header.is_ready != 0,
+      header.peer_timeout_ms,
+      take_ranks(bytes, header.unreachable),
+      take_ranks(bytes, header.closed),
+      take_ranks(bytes, header.broken),
+      header.has_commit != 0
+          ? std::optional(Commit{header.commit_view, header.commit_number, std::string(bytes)})
+          : std::nullopt,
+      header.legacy,
+      header.keeper,
+      header.term,
+      header.is_settling != 0,
+      header.call_ms,
+      header.uses_views != 0,
+      header.knows_a_sure_keeper != 0,
+      header.knows_more != 0,
+      header.vouched_changes};
 }
 
 }  // namespace landfall::wire

@@ -47,6 +47,15 @@ struct KeepersWord {
 };
 static_assert(Packed<KeepersWord> && sizeof(KeepersWord) == 40);
 
+/// A commit, as a rank asks for it and as the log holds it.
+struct Commit {
+  std::uint64_t view = 0;  ///< On which the program made it. No other view may enter it.
+  std::uint64_t number = 0;
+  std::string note{};
+
+  bool operator==(const Commit&) const = default;
+};
+
 /// What a rank tells the keeper. docs/design/views.md gives the format.
 struct ViewReport {
   /// The ranks in these lists mean the processes that held them after so many changes.
@@ -60,8 +69,7 @@ struct ViewReport {
   std::vector<Rank> closed{};
   /// Those with which a session has failed since that view began. Only a ready rank lists them.
   std::vector<Rank> broken{};
-  std::optional<std::uint64_t> commit{};  ///< A number to commit in that view.
-  std::string note{};                     ///< What goes with it.
+  std::optional<Commit> commit{};
   Legacy legacy{};
   std::uint64_t keeper = 0;   ///< The identity of the one to which the rank is pledged, or 0.
   std::uint64_t term = 0;     ///< Of that pledge.

@@ -94,9 +94,10 @@ class Callers {
             .unreachable = some_ranks(),
             .closed = some_ranks(),
             .broken = some_ranks(),
-            .commit = script_.one_in(4)
-                          ? std::optional(script_.mostly<std::uint64_t>(script_.below(4)))
-                          : std::nullopt,
+            .commit = script_.one_in(4) ? std::optional(wire::Commit{
+                                              script_.mostly(job().view().number),
+                                              script_.mostly<std::uint64_t>(script_.below(4))})
+                                        : std::nullopt,
             .legacy = {script_.below(2), job().transcript().digest(1), script_.one_in(2),
                        static_cast<Rank>(script_.below(4))},
             .keeper = script_.mostly(identity),

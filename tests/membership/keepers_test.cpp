@@ -15,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
+using Fate = Follower::Fate;
 using Kind = Entry::Kind;
 using Ranks = std::vector<Rank>;
 using Standing = wire::KeepersWord::Standing;
@@ -33,7 +34,7 @@ class Keepers : public testing::Test {
   struct Member {
     Follower follower;
     bool is_asking = false;
-    std::optional<std::uint64_t> commit{};
+    std::optional<wire::Commit> commit{};
     Ranks unreachable{}, closed{};
     std::uint32_t peer_timeout_ms = 6000;
     bool uses_views = true;
@@ -142,10 +143,12 @@ class Keepers : public testing::Test {
 
   std::optional<bool> commit(Desk& desk, const Ranks& side, std::uint64_t number) {
     Member& caller = members[side.front()];
-    caller.commit = number;
+    const wire::Commit commit{caller.follower.taken_view(), number};
+    caller.commit = commit;
     run(desk, side);
     caller.commit.reset();
-    return caller.follower.has_committed(caller.follower.taken_view(), number);
+    const Fate fate = caller.follower.fate_of(commit);
+    return fate == Fate::open ? std::nullopt : std::optional(fate == Fate::entered);
   }
 
   void see_end_of(const Desk& desk) {
@@ -493,8 +496,26 @@ TEST_F(Keepers, LetARankFindItsCommitManyViewsLater) {
     commit(first, all, number);
     next_view(first, all);
   }
-  EXPECT_EQ(members[0].follower.has_committed(1, 5), true);
-  EXPECT_EQ(members[0].follower.has_committed(1, 6), false);
+  EXPECT_EQ(members[0].follower.fate_of({1, 5}), Fate::entered);
+  EXPECT_EQ(members[0].follower.fate_of({1, 5, "another note"}), Fate::contradicted);
+  EXPECT_EQ(members[0].follower.fate_of({1, 6}), Fate::too_late);
+}
+
+TEST_F(Keepers, EnterACommitInNoViewButItsOwn) {
+  Desk& first = start_job(2);
+  next_view(first, all);
+  members[0].commit = {1, 5, "old"};
+  run(first, all);
+  EXPECT_FALSE(members[0].follower.job().checkpoint());
+}
+
+TEST_F(Keepers, ConfirmOnlyOneOfTwoNotesForANumber) {
+  Desk& first = start_job(2);
+  members[0].commit = {1, 5, "one"};
+  members[1].commit = {1, 5, "two"};
+  run(first, all);
+  EXPECT_EQ(members[0].follower.fate_of({1, 5, "one"}), Fate::entered);
+  EXPECT_EQ(members[1].follower.fate_of({1, 5, "two"}), Fate::contradicted);
 }
 
 TEST_F(Keepers, RetireAMemberThatTheyHaveNeverMet) {
@@ -507,7 +528,7 @@ TEST_F(Keepers, RetireAMemberThatTheyHaveNeverMet) {
 
 TEST_F(Keepers, SayThatTheyAreStuckIfMostMembersAreUnheard) {
   Desk& first = start_job(3);
-  members[0].commit = 1;
+  members[0].commit = {1, 1};
   run(first, {0}, 20s);
   EXPECT_EQ(members[0].follower.word().standing, Standing::cut_off);
 }

@@ -128,6 +128,20 @@ TEST_F(Views, StartFromTheLastCommit) {
   EXPECT_EQ(next_views()[2].committed().value().number, 1U);
 }
 
+TEST_F(Views, RefuseARepeatedNumberWithAnotherNote) {
+  auto first = next_views();
+  EXPECT_THAT(commit(first[0], {7, "here"}), Succeeded());
+  EXPECT_THAT(commit(first[1], {7, "here"}), Succeeded());
+  const Completion refused = commit(first[2], {7, "there"});
+  EXPECT_EQ(refused.error.code, ErrorCode::invalid_argument);
+  EXPECT_EQ(refused.delivery, Delivery::not_delivered);
+  auto second = next_views();
+  EXPECT_EQ(second[0].committed().value().note, "here");
+  EXPECT_THAT(commit(second[2], {7, "there"}), Succeeded());
+  EXPECT_THAT(commit(second[2], {8}), Succeeded());
+  EXPECT_EQ(commit(second[0], {7, "here"}).error.code, ErrorCode::invalid_argument);
+}
+
 TEST_F(Views, CommitNothingOnceAMemberIsRetired) {
   auto first = next_views();
   retire(2);

@@ -48,7 +48,7 @@ void ViewAgent::ask_for_view(Function<void(NextView)> callback) {
 
 void ViewAgent::commit(std::uint64_t view, Commit commit, Callback callback) {
   Requests requests;
-  requests.commits.push_back({view, std::move(commit), std::move(callback)});
+  requests.commits.push_back({{view, commit.number, std::move(commit.note)}, std::move(callback)});
   submit(std::move(requests));
 }
 
@@ -72,10 +72,11 @@ void ViewAgent::fail(Requests requests, const Error& error) {
     --askers_;
     if (asker) complete(std::move(asker), {error});
   }
+  const bool is_refusal =
+      error.code == ErrorCode::revoked || error.code == ErrorCode::invalid_argument;
+  const Delivery delivery = is_refusal ? Delivery::not_delivered : Delivery::unknown;
   for (PendingCommit& pending : requests.commits) {
     if (!pending.callback) continue;
-    const Delivery delivery =
-        error.code == ErrorCode::revoked ? Delivery::not_delivered : Delivery::unknown;
     complete(std::move(pending.callback),
              {.error = error, .delivery = delivery, .ready_at = Clock::now()});
   }

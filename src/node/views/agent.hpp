@@ -12,6 +12,7 @@
 #include "os/descriptor.hpp"
 #include "os/thread.hpp"
 #include "wire/greeting.hpp"
+#include "wire/view_report.hpp"
 
 namespace landfall::detail {
 
@@ -51,8 +52,7 @@ class ViewAgent {
   class Reporter;
 
   struct PendingCommit {
-    std::uint64_t view;
-    Commit commit;
+    wire::Commit commit;
     Callback callback;
   };
 

@@ -28,6 +28,16 @@ struct Stock {
   std::vector<wire::Member> relays;
 };
 
+Error refusal_of(const wire::Commit& commit, Follower::Fate fate) {
+  if (fate == Follower::Fate::too_late) {
+    return {ErrorCode::revoked,
+            fmt::format("view {} ended before it could commit {}", commit.view, commit.number)};
+  }
+  return {ErrorCode::invalid_argument,
+          fmt::format("view {} has already committed {} with another note; use a higher number",
+                      commit.view, commit.number)};
+}
+
 }  // namespace
 
 ViewAgent::Reporter::Reporter(ViewAgent& agent)
@@ -108,10 +118,7 @@ std::optional<wire::ViewReport> ViewAgent::Reporter::take_stock() {
   }
   wire::ViewReport draft = follower_.blank_report();
   draft.uses_views = uses_views_;
-  if (!requests_.commits.empty()) {
-    draft.commit = requests_.commits.front().commit.number;
-    draft.note = requests_.commits.front().commit.note;
-  }
+  if (!requests_.commits.empty()) draft.commit = requests_.commits.front().commit;
   const auto stock = std::make_shared<Stock>();
   core_.command([&agent = agent_, stock, draft = std::move(draft), places = places_,
                  is_asking = may_regroup_](Engine& engine) mutable {
@@ -242,18 +249,17 @@ void ViewAgent::Reporter::follow_log() {
 
 void ViewAgent::Reporter::settle_commits() {
   for (auto next = requests_.commits.begin(); next != requests_.commits.end();) {
-    const std::optional<bool> is_in = follower_.has_committed(next->view, next->commit.number);
-    if (!is_in) {
+    const Follower::Fate fate = follower_.fate_of(next->commit);
+    if (fate == Follower::Fate::open) {
       ++next;
       continue;
     }
     Requests settled;
     PendingCommit& pending = settled.commits.emplace_back(std::move(*next));
     next = requests_.commits.erase(next);
-    if (!*is_in) {
-      const std::string why = fmt::format("view {} ended before it could commit {}", pending.view,
-                                          pending.commit.number);
-      agent_.fail(std::move(settled), {ErrorCode::revoked, why});
+    if (fate != Follower::Fate::entered) {
+      const Error error = refusal_of(pending.commit, fate);
+      agent_.fail(std::move(settled), error);
     } else if (pending.callback) {
       agent_.complete(std::move(pending.callback), {.ready_at = Clock::now()});
     }

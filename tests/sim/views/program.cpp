@@ -69,7 +69,7 @@ void Program::take_stock() {
       return close();
     }
     wire::ViewReport report = follower_.blank_report();
-    if (commit_) report.commit = commit_->second;
+    report.commit = commit_;
     engine.views().take_stock(follower_.job().places(), may_regroup_, report);
     if (follower_.take_urge() || is_asking_ || commit_ || report.is_over ||
         world_.now() >= next_call_) {
@@ -109,8 +109,9 @@ void Program::take_answer(const wire::Letter& answer) {
         engine.views().end_up_to(ended, "the keeper says so");
       });
   if (commit_) {
-    if (const auto is_in = follower_.has_committed(commit_->first, commit_->second)) {
-      witness_.note_commit(commit_->first, commit_->second, *is_in);
+    using Fate = membership::Follower::Fate;
+    if (const Fate fate = follower_.fate_of(*commit_); fate != Fate::open) {
+      witness_.note_commit(commit_->view, commit_->number, fate == Fate::entered);
       commit_.reset();
     }
   }

@@ -73,7 +73,7 @@ class Program {
   Time view_began_{};
   Time progressed_at_{};
   Time next_call_{};
-  std::optional<std::pair<std::uint64_t, std::uint64_t>> commit_;  ///< Its view and number.
+  std::optional<wire::Commit> commit_;
   bool is_running_ = true;
   bool was_retired_ = false;
   unsigned pending_sends_ = 0;
