@@ -1,7 +1,6 @@
 #include "membership/arbiter.hpp"
 
 #include <algorithm>
-#include <tuple>
 
 #include "landfall/view.hpp"
 
@@ -26,7 +25,18 @@ Clock::duration idle_report_period(Rank job_size) {
 
 Clock::duration longest_silence(Rank job_size) { return idle_report_period(job_size) + 3s; }
 
-/// It outlasts a lost SYN, and the spread of the ranks' verdicts on one failure.
+Clock::time_point Arbiter::awake_at(Clock::time_point wall) const {
+  constexpr Clock::duration longest_turn = 500ms;
+  return awake_ + std::min(wall - wall_, longest_turn);
+}
+
+Clock::time_point Arbiter::advance(Clock::time_point wall) {
+  awake_ = awake_at(wall);
+  wall_ = wall;
+  return awake_;
+}
+
+/// It outlasts a lost SYN, and the readmissions that follow the end of a cut.
 Clock::duration Arbiter::patience() const {
   return std::max<Clock::duration>(1500ms, 4 * busy_report_period(job_.size()));
 }
@@ -52,8 +62,14 @@ bool Arbiter::is_heard(Rank rank, Clock::time_point now) const {
 }
 
 bool Arbiter::runs(Rank rank, Clock::time_point now) const {
+  return is_heard(rank, now) || now - last_sign_of(rank).value_or(Clock::time_point{}) < patience();
+}
+
+std::optional<Clock::time_point> Arbiter::last_sign_of(Rank rank) const {
+  std::optional<Clock::time_point> sign;
+  if (const Reporter* const reporter = reporter_of(rank)) sign = reporter->heard_at;
   const auto answer = answered_at_.find(job_.roster()[rank].life);
-  return is_heard(rank, now) || (answer != answered_at_.end() && now - answer->second < patience());
+  return answer == answered_at_.end() ? sign : std::max(sign, std::optional(answer->second));
 }
 
 bool Arbiter::hears_half(Clock::time_point now) const {
@@ -85,26 +101,13 @@ void Arbiter::note_return(Rank rank, Clock::time_point now) {
   if (returned_.insert(rank).second) awaits_returns_until_ = now + longest_silence(job_.size());
 }
 
-Arbiter::Silence Arbiter::silence_of(Rank rank, Clock::time_point now) const {
-  const Reporter* const reporter = reporter_of(rank);
-  if (reporter == nullptr) return {};
-  Clock::duration length = now - reporter->heard_at;
-  // In a large job, even punctual reports are too far apart for the rank to count as heard.
-  if (is_heard(rank, now) || length < idle_report_period(job_.size()) + patience() / 3)
-    return reporter->silence;
-  const Clock::duration timeout = reporter->report.peer_timeout_ms * 1ms;
-  if (reporter->heard_at - reporter->silence.ended_at < timeout) length += reporter->silence.length;
-  return {std::min(length, timeout), now};
-}
-
-void Arbiter::take(const wire::Member& sender, wire::ViewReport report, Clock::time_point now) {
+void Arbiter::take(const wire::Member& sender, wire::ViewReport report, Clock::time_point wall) {
   if (sender.rank >= job_.size() || job_.roster()[sender.rank].life != sender.life) return;
+  const Clock::time_point now = advance(wall);
   Reporter& reporter = reporters_[sender.rank];
   note_return(sender.rank, now);
-  const Silence silence = silence_of(sender.rank, now);
-  const Clock::time_point cut_since = reporter.lost_since.empty() ? now : reporter.cut_since;
-  // After a silence, which may have been the keeper's own, the others must have time to speak too.
-  if (!is_heard(sender.rank, now)) reporter = {.heard_since = now};
+  if (reporter.life != sender.life) reporter = {.life = sender.life};
+  if (report.unreachable != reporter.report.unreachable) dispute_.note_change();
   std::map<Rank, Clock::time_point> lost_since;
   for (const Rank rank : report.unreachable) {
     const auto earlier = reporter.lost_since.find(rank);
@@ -112,19 +115,22 @@ void Arbiter::take(const wire::Member& sender, wire::ViewReport report, Clock::t
     lost_since.emplace_hint(lost_since.end(), rank, goes_on ? earlier->second : now);
   }
   if (report.is_over) ended_view_ = std::max(ended_view_, report.view);
-  const Clock::time_point waits_since = is_waiting(reporter.report) ? reporter.waits_since : now;
-  reporter = {sender.life,          now,     std::move(report), std::move(lost_since), waits_since,
-              reporter.heard_since, silence, cut_since};
+  const bool still_waits = is_heard(sender.rank, now) && is_waiting(reporter.report);
+  reporter = {sender.life, now, std::move(report), std::move(lost_since),
+              still_waits ? reporter.waits_since : now};
 }
 
-std::optional<Entry> Arbiter::decide(Clock::time_point now, Clock::duration replacement_time) {
+std::optional<Entry> Arbiter::decide(Clock::time_point wall, Clock::duration replacement_time) {
+  const Clock::time_point now = advance(wall);
   if (auto entry = finish_the_closed()) return entry;
   if (auto entry = commit()) return entry;
   if (auto entry = retire_the_crashed()) return entry;
   is_stuck_ = false;
   if (!returned_.empty() && hears_half(now)) returned_.clear();
+  const std::vector<Gap> open = gaps();
+  if (auto entry = settle_dispute(open, now)) return entry;
   if (now >= awaits_returns_until_) {
-    if (auto entry = retire_for_gaps(now)) return entry;
+    if (auto entry = retire_the_silent(open, now)) return entry;
     if (auto entry = retire_the_unheard(now)) return entry;
   }
   if (expects_a_replacement(now, replacement_time) || !are_all_ready(now)) return std::nullopt;
@@ -171,48 +177,23 @@ std::optional<Entry> Arbiter::retire_the_crashed() {
   return crashed_.empty() ? std::nullopt : std::optional(Entry{Entry::Kind::retire, crashed_});
 }
 
-std::vector<Arbiter::Gap> Arbiter::gaps(Clock::time_point now) const {
-  // A few that have lost the many may be the ones that are cut off, and only the first to notice.
-  const Clock::duration wait = hears_half(now) ? patience() : 2 * patience();
-  const Clock::duration longest_timeout = longest_peer_timeout();
-
-  const Silence longest =
-      std::ranges::max(reporters_, {}, [&](const Reporter& each) {
-        return now - each.silence.ended_at < 3 * longest_timeout ? each.silence.length : 0s;
-      }).silence;
-  const Clock::duration delay = now - longest.ended_at < 3 * longest_timeout ? longest.length : 0s;
-
+std::vector<Gap> Arbiter::gaps() const {
   std::vector<Gap> gaps;
   for (Rank from = 0; from < job_.size(); ++from) {
-    if (!is_heard(from, now)) continue;
-    const Reporter& reporter = reporters_[from];
-    const Clock::duration head_start = longest_timeout - reporter.report.peer_timeout_ms * 1ms;
-    const Clock::duration hiccup = reporter.report.peer_timeout_ms * 1200us + patience();
-    for (auto [to, since] : reporter.lost_since) {
-      if (!still_means(reporter.report, to)) continue;
-      // A pause brings the verdicts on a rank forward and puts its own off, by up to its length.
-      const Silence& silence = reporters_[to].silence;
-      const bool is_early = silence.length > 0s && since - silence.ended_at < hiccup &&
-                            now - reporter.cut_since < head_start + silence.length + patience();
-      // Of two that run, either may have to go. So ranks with a longer timeout get time to notice,
-      // and one that has only just come back gets time to be found.
-      if (is_heard(to, now)) since = std::max(since + head_start, reporters_[to].heard_since);
-      // The loss may be older than this silence, or be the reporter's fault. So the silence gets
-      // the time of any hiccup, but only once for a report, whose blame may have been put off.
-      const bool is_spared = reporter_of(to) != nullptr && now - reporters_[to].heard_at < hiccup &&
-                             now - since < hiccup + delay;
-      const bool may_be_a_hiccup = is_heard(to, now) ? is_early : is_spared;
-      gaps.push_back(
-          {from, to, reporter.heard_at - since >= wait && !may_be_a_hiccup, may_be_a_hiccup});
+    const Reporter* const reporter = reporter_of(from);
+    if (reporter == nullptr) continue;
+    for (const auto& [to, since] : reporter->lost_since) {
+      if (still_means(reporter->report, to)) gaps.push_back({from, to, since});
     }
   }
   return gaps;
 }
 
-std::vector<wire::Member> Arbiter::doubts(Clock::time_point now) const {
+std::vector<wire::Member> Arbiter::doubts(Clock::time_point wall) const {
+  const Clock::time_point now = awake_at(wall);
   std::vector<bool> is_doubted(job_.size());
   std::vector<wire::Member> doubts;
-  for (const Gap& gap : gaps(now)) {
+  for (const Gap& gap : gaps()) {
     // Early enough for the answer to be in before the silence counts.
     if (is_doubted[gap.to] || is_heard(gap.to, now + patience() / 2)) continue;
     is_doubted[gap.to] = true;
@@ -221,43 +202,65 @@ std::vector<wire::Member> Arbiter::doubts(Clock::time_point now) const {
   return doubts;
 }
 
-/// A process that the keeper cannot reach either could join no view, so those go first. Of the rest
-/// it is the one with the most gaps, until no gap that has lasted is left.
-std::optional<Entry> Arbiter::retire_for_gaps(Clock::time_point now) const {
-  std::vector<Gap> open = gaps(now);
-  Entry entry{Entry::Kind::retire};
-  std::vector<bool> is_retired(job_.size());
-  const auto retire = [&](Rank rank) {
-    if (!is_retired[rank]) entry.members.push_back(job_.roster()[rank]);
-    is_retired[rank] = true;
+/// A process that the keeper cannot reach either could join no view. But its accuser may be the one
+/// that is cut off, so the silence itself must outlast any hiccup.
+std::optional<Entry> Arbiter::retire_the_silent(std::span<const Gap> gaps,
+                                                Clock::time_point now) const {
+  if (gaps.empty()) return std::nullopt;
+  struct Accusation {
+    Rank accusers = 0;
+    Clock::time_point since = Clock::time_point::max();
   };
-  for (const Gap& gap : open) {
-    if (gap.has_lasted && !runs(gap.to, now)) retire(gap.to);
+  // A few that have lost the many may be the ones that are cut off, and only the first to notice.
+  const Clock::duration wait = hears_half(now) ? patience() : 2 * patience();
+  std::vector<Accusation> accusations(job_.size());
+  for (const Gap& gap : gaps) {
+    if (!is_heard(gap.from, now) || reporters_[gap.from].heard_at - gap.since < wait) continue;
+    ++accusations[gap.to].accusers;
+    accusations[gap.to].since = std::min(accusations[gap.to].since, gap.since);
   }
-  // Without the gaps of a process that may come back, or has just done so, the wrong side could
-  // seem the larger.
-  const bool may_one_return = std::ranges::any_of(
-      open, [&](const Gap& gap) { return gap.may_be_a_hiccup && !is_retired[gap.to]; });
-  while (!may_one_return) {
-    // A gap to a silent process is none of its reporter's fault, even before it has lasted.
-    std::erase_if(open, [&](const Gap& gap) {
-      return is_retired[gap.from] || is_retired[gap.to] || !runs(gap.to, now);
-    });
-    if (std::ranges::none_of(open, &Gap::has_lasted)) break;
-    std::vector<unsigned> counts(job_.size());
-    for (const Gap& gap : open) {
-      ++counts[gap.from];
-      ++counts[gap.to];
+  const Clock::duration hiccup = longest_peer_timeout() * 6 / 5 + 1500ms;
+  // In a large job, so much of a silence may be only the time between two reports.
+  const Clock::duration slack =
+      std::max<Clock::duration>(idle_report_period(job_.size()) - 2600ms, 0s);
+  const Roster holders = job_.holders();
+  Entry entry{Entry::Kind::retire};
+  for (const wire::Member& holder : holders) {
+    const auto [accusers, accused_since] = accusations[holder.rank];
+    if (accusers == 0 || runs(holder.rank, now)) continue;
+    // The keeper has called it ever since it was accused.
+    Clock::time_point silent_since = accused_since;
+    if (const auto sign = last_sign_of(holder.rank)) {
+      silent_since = std::clamp(accused_since, *sign, *sign + slack);
+    } else if (2 * std::size_t{accusers} >= holders.size()) {
+      silent_since = {};  // It fell silent before this keeper's time, as half of the job has seen.
     }
-    const auto case_against = [&](Rank rank) {
-      return std::tuple(counts[rank], !is_heard(rank, now), rank);
-    };
-    decltype(case_against(0)) worst{};
-    for (const Gap& gap : open) {
-      if (gap.has_lasted) worst = std::max({worst, case_against(gap.from), case_against(gap.to)});
-    }
-    retire(std::get<2>(worst));
+    if (now - silent_since >= hiccup) entry.members.push_back(holder);
   }
+  return entry.members.empty() ? std::nullopt : std::optional(entry);
+}
+
+/// No view can begin without any of these, so waiting for them costs the job nothing. A replacement
+/// is different until it reports: its `join` may be waiting for this very decision.
+bool Arbiter::have_all_answered() const {
+  return std::ranges::all_of(job_.roster(), [this](const wire::Member& holder) {
+    if (!job_.is_held(holder.rank)) return true;
+    const Reporter* const reporter = reporter_of(holder.rank);
+    return reporter != nullptr ? reporter->report.answered_round == dispute_.round()
+                               : job_.has_named(holder.life) && !job_.is_in_view(holder);
+  });
+}
+
+std::optional<Entry> Arbiter::settle_dispute(std::span<const Gap> gaps, Clock::time_point now) {
+  const Dispute::Standing standing{
+      .now = now,
+      .fresh_name = static_cast<std::uint64_t>(wall_.time_since_epoch().count()),
+      .have_all_answered = !gaps.empty() && have_all_answered(),
+      .patience = patience()};
+  Entry entry{Entry::Kind::retire};
+  for (const Rank rank :
+       dispute_.settle(gaps, job_.size(), standing, [&](Rank each) { return is_heard(each, now); }))
+    entry.members.push_back(job_.roster()[rank]);
   return entry.members.empty() ? std::nullopt : std::optional(entry);
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "membership/dispute.hpp"
 #include "membership/job.hpp"
 #include "membership/suspicion.hpp"
 #include "wire/view_report.hpp"
@@ -24,6 +25,9 @@ using MayFinish = std::function<bool(const Job&)>;
 
 /// Decides, from the ranks' reports, whom one job retires, what it commits and when its next view
 /// begins. It makes no calls and reads no clock. tests/model/views.pml checks its rules.
+///
+/// It must be called several times a second. A longer interval is the keeper's own pause, in which
+/// no rank could be heard, so it is left out of every time.
 class Arbiter {
  public:
   /// `job` must outlive this object. No view begins with under `min_ranks` ranks, those that have
@@ -32,18 +36,18 @@ class Arbiter {
       : job_(job), min_ranks_(min_ranks), may_finish_(std::move(may_finish)) {}
 
   /// `sender` is pledged to this keeper, and its copy of the log is a beginning of the keeper's.
-  void take(const wire::Member& sender, wire::ViewReport report, Clock::time_point now);
+  void take(const wire::Member& sender, wire::ViewReport report, Clock::time_point wall);
   void note_crash(const wire::Member& process) { crashed_.push_back(process); }
   /// The entry that is due, for the job as it is now. A view waits for the replacement of a rank
   /// until `replacement_time` after its retirement.
-  std::optional<Entry> decide(Clock::time_point now, Clock::duration replacement_time);
+  std::optional<Entry> decide(Clock::time_point wall, Clock::duration replacement_time);
 
   /// Processes that some rank cannot reach, and that have not reported lately. They may have had
   /// no cause to, so the keeper should call them.
-  [[nodiscard]] std::vector<wire::Member> doubts(Clock::time_point now) const;
+  [[nodiscard]] std::vector<wire::Member> doubts(Clock::time_point wall) const;
   /// One of them has answered as a running rank.
-  void note_answer(const wire::Member& process, Clock::time_point now) {
-    answered_at_[process.life] = now;
+  void note_answer(const wire::Member& process, Clock::time_point wall) {
+    answered_at_[process.life] = advance(wall);
   }
 
   /// Whether a replacement should wait for the next commit, which its host would keep off again.
@@ -56,32 +60,17 @@ class Arbiter {
   [[nodiscard]] bool is_view_over() const {
     return !job_.is_view_whole() || ended_view_ >= job_.view().number;
   }
+  /// The ranks must hear of each new one soon.
+  [[nodiscard]] std::uint64_t round() const { return dispute_.round(); }
   [[nodiscard]] const Job& job() const { return job_; }
 
  private:
-  /// Of a rank that has reported again. Those that follow each other closely count as one.
-  struct Silence {
-    Clock::duration length{};
-    Clock::time_point ended_at{};
-  };
-
   struct Reporter {
     std::uint64_t life = 0;
     Clock::time_point heard_at{};
     wire::ViewReport report{};
     std::map<Rank, Clock::time_point> lost_since{};
     Clock::time_point waits_since{};
-    Clock::time_point heard_since{};
-    Silence silence{};
-    Clock::time_point cut_since{};  ///< Unlike `lost_since`, it outlasts a silence.
-  };
-
-  /// Two processes, of which the first has no route to the second.
-  struct Gap {
-    Rank from;
-    Rank to;
-    bool has_lasted;
-    bool may_be_a_hiccup;
   };
 
   struct Vacancy {
@@ -89,11 +78,17 @@ class Arbiter {
     Clock::time_point since{};
   };
 
+  /// The time without this keeper's pauses, which is the `now` of all that follows.
+  [[nodiscard]] Clock::time_point awake_at(Clock::time_point wall) const;
+  Clock::time_point advance(Clock::time_point wall);
+
   /// Null unless the process that holds the rank has reported.
   [[nodiscard]] const Reporter* reporter_of(Rank rank) const;
   [[nodiscard]] bool is_heard(Rank rank, Clock::time_point now) const;
   /// Or it has answered the keeper's call.
   [[nodiscard]] bool runs(Rank rank, Clock::time_point now) const;
+  /// When it last did either.
+  [[nodiscard]] std::optional<Clock::time_point> last_sign_of(Rank rank) const;
   [[nodiscard]] bool hears_half(Clock::time_point now) const;
   /// Whether `rank` means the same process in that report as it does now.
   [[nodiscard]] bool still_means(const wire::ViewReport& report, Rank rank) const;
@@ -104,11 +99,12 @@ class Arbiter {
   [[nodiscard]] std::optional<Entry> commit() const;
   [[nodiscard]] std::optional<Entry> finish_the_closed() const;
   void note_return(Rank rank, Clock::time_point now);
-  /// The last one, given that the rank reports now.
-  [[nodiscard]] Silence silence_of(Rank rank, Clock::time_point now) const;
   std::optional<Entry> retire_the_crashed();
-  [[nodiscard]] std::vector<Gap> gaps(Clock::time_point now) const;
-  [[nodiscard]] std::optional<Entry> retire_for_gaps(Clock::time_point now) const;
+  [[nodiscard]] std::vector<Gap> gaps() const;
+  [[nodiscard]] std::optional<Entry> retire_the_silent(std::span<const Gap> gaps,
+                                                       Clock::time_point now) const;
+  [[nodiscard]] bool have_all_answered() const;
+  std::optional<Entry> settle_dispute(std::span<const Gap> gaps, Clock::time_point now);
   std::optional<Entry> retire_the_unheard(Clock::time_point now);
   bool expects_a_replacement(Clock::time_point now, Clock::duration replacement_time);
   [[nodiscard]] bool are_all_ready(Clock::time_point now) const;
@@ -117,6 +113,8 @@ class Arbiter {
   const Job& job_;
   Rank min_ranks_;
   MayFinish may_finish_;
+  Clock::time_point wall_{};
+  Clock::time_point awake_{std::chrono::hours(24)};  ///< So that `{}` is long ago.
   bool is_stuck_ = false;
   std::uint64_t ended_view_ = 0;
   std::vector<Reporter> reporters_{job_.size()};
@@ -125,6 +123,7 @@ class Arbiter {
   std::map<Rank, Vacancy> vacancies_;
   std::vector<wire::Member> crashed_;
   std::map<std::uint64_t, Clock::time_point> answered_at_;  ///< By life.
+  Dispute dispute_;
   Suspicion suspicion_;
 };
 

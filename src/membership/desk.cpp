@@ -101,6 +101,7 @@ void Desk::answer_rank(const wire::Greeting& greeting, wire::Letter& answer,
     wire::KeepersWord word = seat->mandate.word();
     if (seat->mandate.is_sure() && seat->arbiter.is_stuck())
       word.standing = wire::KeepersWord::Standing::cut_off;
+    word.round = seat->arbiter.round();
     if (log_.abort()) word.abort_status = static_cast<std::uint32_t>(log_.abort()->number);
     wire::append(answer.report, wire::bytes_of(word));
     answer.report += job.transcript().bytes_from(greeting.session);
@@ -274,7 +275,9 @@ void Desk::decide(Clock::time_point now) {
       if (!seat.mandate.is_sure()) return seat.mandate.retirement_of_the_excused();
       return seat.mandate.permit(seat.arbiter.decide(now, wait), now);
     };
+    const std::uint64_t round = seat.arbiter.round();
     log_.append([&] { return watching(seat.mandate, next_entry); });
+    if (seat.arbiter.round() != round && seat.arbiter.round() != 0) ++turns_of_events_;
   }
 }
 

@@ -160,6 +160,7 @@ void Engine::handle_findings(const FailureDetector::Findings& findings) {
   for (const auto& [rank, epoch, why] : findings.losses) {
     if (watchlist_.is_current(rank, epoch)) sessions_.lose(peers_[rank], why);
   }
+  if (findings.unproven) views_.handle_proofs(findings.unproven->round, findings.unproven->ranks);
 }
 
 void Engine::handle_crash(const wire::Member& member, const std::string& why) {

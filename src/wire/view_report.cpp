@@ -27,8 +27,9 @@ struct Header {
   std::uint16_t uses_views = 0;
   std::uint32_t call_ms = 0;
   std::uint64_t vouched_changes = 0;
+  std::uint64_t answered_round = 0;
 };
-static_assert(sizeof(Header) == 136);
+static_assert(sizeof(Header) == 144);
 
 std::vector<Rank> take_ranks(std::string_view& bytes, std::size_t count) {
   std::vector<Rank> ranks(count);
@@ -59,7 +60,8 @@ std::string encode(const ViewReport& report) {
                       report.is_settling,
                       report.uses_views,
                       report.call_ms,
-                      report.vouched_changes};
+                      report.vouched_changes,
+                      report.answered_round};
   std::string bytes;
   append(bytes, bytes_of(header));
   append(bytes, std::as_bytes(std::span(report.unreachable)));
@@ -94,7 +96,8 @@ std::optional<ViewReport> decode_view_report(std::string_view bytes) {
       header.uses_views != 0,
       header.knows_a_sure_keeper != 0,
       header.knows_more != 0,
-      header.vouched_changes};
+      header.vouched_changes,
+      header.answered_round};
 }
 
 }  // namespace landfall::wire

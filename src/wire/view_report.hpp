@@ -42,10 +42,12 @@ struct KeepersWord {
   HostAddress spared_host{};
   Standing standing = Standing::gathering;
   std::uint32_t abort_status = 0;  ///< 0 unless the launch has been aborted.
+  /// The open round of a dispute, in which the keeper asks for every verdict, or 0.
+  std::uint64_t round = 0;
 
   bool operator==(const KeepersWord&) const = default;
 };
-static_assert(Packed<KeepersWord> && sizeof(KeepersWord) == 40);
+static_assert(Packed<KeepersWord> && sizeof(KeepersWord) == 48);
 
 /// A commit, as a rank asks for it and as the log holds it.
 struct Commit {
@@ -80,6 +82,8 @@ struct ViewReport {
   bool knows_more = false;  ///< A fence has told it of an ending that its copy of the log lacks.
   /// Every keeper that has taken over since so many changes must have had them from this rank.
   std::uint64_t vouched_changes = 0;
+  /// The keeper's round, once every holder that has not provably run since then is in the lists.
+  std::uint64_t answered_round = 0;
 
   bool operator==(const ViewReport&) const = default;
 };

@@ -38,6 +38,7 @@ class Keepers : public testing::Test {
     Ranks unreachable{}, closed{};
     std::uint32_t peer_timeout_ms = 6000;
     bool uses_views = true;
+    bool has_every_verdict = true;
   };
 
   /// With the first `entries` of the first keeper's log.
@@ -114,6 +115,7 @@ class Keepers : public testing::Test {
     std::erase_if(member.unreachable,
                   [&](Rank each) { return !member.follower.job().is_held(each); });
     report.unreachable = member.unreachable;
+    if (member.has_every_verdict) report.answered_round = member.follower.word().round;
     report.is_ready = member.is_asking && report.unreachable.empty();
     const wire::Letter letter = member.follower.call_with(report);
     const wire::Letter answer = desk.answer(letter.greeting, now);
@@ -534,15 +536,31 @@ TEST_F(Keepers, SayThatTheyAreStuckIfMostMembersAreUnheard) {
 }
 
 TEST_F(Keepers, RetireNobodyWhoAnswersThemOnTheWordOfOneRank) {
-  Desk& first = found(4);
-  members[0].unreachable = {1, 2, 3};
-  for (const Rank rank : {1, 2, 3}) members[rank].uses_views = false;
-  for (int step = 0; step < 22; ++step) {
-    // For 10 s they only answer calls. Rank 0 can go once another anchor has pledged.
+  Desk& first = found(5);
+  members[0].unreachable = {3, 4};
+  for (const Rank rank : {1, 2, 3, 4}) members[rank].uses_views = false;
+  for (int step = 0; step < 40; ++step) {
+    // For 10 s they only answer calls, and for 10 s more they only pledge.
     run(first, step < 20 ? Ranks{0} : all, 500ms);
     for (const wire::Member& doubted : first.doubts(now)) first.note_call(doubted, true, now);
   }
-  EXPECT_THAT(retired_by(first), ElementsAre(0));
+  EXPECT_THAT(retired_by(first), IsEmpty());
+  for (Member& member : members) member.uses_views = true;
+  members[1].unreachable = members[2].unreachable = {3, 4};
+  members[3].unreachable = members[4].unreachable = {0, 1, 2};
+  run(first, all, 3s);
+  EXPECT_THAT(retired_by(first), ElementsAre(3, 4));
+}
+
+TEST_F(Keepers, ThatAreNewSpareAPausedRankWhichOnlyTheSmallerSideHasLost) {
+  see_end_of(start_job(5));
+  Desk& second = start_keeper();
+  members[0].unreachable = {1, 2, 3, 4};
+  members[1].unreachable = members[2].unreachable = members[3].unreachable =
+      members[4].unreachable = {0};
+  run(second, {0, 1, 2, 3}, 4900ms);
+  run(second, all, 3s);
+  EXPECT_THAT(retired_by(second), ElementsAre(0));
 }
 
 TEST_F(Keepers, SpareTheLastPeerToRegainARankThatWasCutOff) {
@@ -579,20 +597,23 @@ TEST_F(Keepers, OfALauncherWaitOutAnOutageBeforeTheyGoOnWithTheirOwnHostAlone) {
   EXPECT_THAT(retired_by(first), ElementsAre(1, 2));
 }
 
-TEST_F(Keepers, RetireNobodyForAHiccupButDoNotWaitForOneAfterAnother) {
+TEST_F(Keepers, RetireNobodyForOneHiccupAfterAnother) {
   Desk& first = start_job(3);
-  members[0].unreachable = {2};
-  run(first, {0, 1}, 6s);
-  EXPECT_THAT(retired_by(first), IsEmpty());
+  members[2].unreachable = {0, 1};
+  members[0].unreachable = members[1].unreachable = {2};
+  run(first, {0, 2}, 6s);
   run(first, all, 200ms);
-  run(first, {0, 1}, 3s);
+  run(first, {0, 2}, 6s);
+  EXPECT_THAT(retired_by(first), testing::Not(testing::Contains(1)));
+  run(first, all, 200ms);
+  run(first, {0, 2}, 2s);
   EXPECT_THAT(retired_by(first), ElementsAre(2));
 }
 
 TEST_F(Keepers, DoNotTakeAFewLostReportsForACut) {
   Desk& first = start_job(3);
   run(first, {0, 1}, 4700ms);  // With the next 3 s, it is the silence that loses rank 2.
-  now += 3s;
+  run(first, {}, 3s);
   members[0].unreachable = members[1].unreachable = {2};
   run(first, {0, 1});
   EXPECT_THAT(retired_by(first), ElementsAre(2));
@@ -602,7 +623,9 @@ TEST_F(Keepers, WaitForRanksWithALongerTimeoutToNoticeACut) {
   Desk& first = start_job(5);
   members[4].peer_timeout_ms = 2000;
   members[4].unreachable = {0, 1};
+  for (const Rank rank : {0, 1, 2, 3}) members[rank].has_every_verdict = false;
   run(first, all, 4s);
+  for (Member& member : members) member.has_every_verdict = true;
   members[0].unreachable = members[1].unreachable = {2, 3, 4};
   members[2].unreachable = members[3].unreachable = {0, 1};
   run(first, all, 4s);

@@ -156,8 +156,9 @@ TEST(Decisions, AreNoneThatTheLogWouldIgnore) {
   const auto storage = storage_for_keeper({});
   Desk desk(storage, 1);
   desk.take(make_request(Request::offer, 0, 1, encode({Kind::found, founders()})), {});
-  wire::Letter report = make_request(Request::report, 0, 0,
-                                     encode(wire::ViewReport{.commit = 1, .keeper = 1, .term = 1}));
+  wire::Letter report =
+      make_request(Request::report, 0, 0,
+                   encode(wire::ViewReport{.commit = wire::Commit{0, 1}, .keeper = 1, .term = 1}));
   report.greeting.sender = process(0);
   desk.take(report, {});
   storage->offer(1, {Kind::found, founders()});

@@ -136,6 +136,10 @@ int main(int argc, char** argv) {
          "--views", [&] { request.scale = Scale::views; }, "Jobs that work in views, with a keeper")
       ->excludes(large);
   app.add_flag_callback(
+         "--blame", [&] { request.scale = Scale::blame; },
+         "Such jobs, cut in two amid short pauses")
+      ->excludes(large);
+  app.add_flag_callback(
          "--bundles", [&] { request.scale = Scale::bundles; },
          "Runs of small messages, which go in bundles")
       ->excludes(large);

@@ -9,6 +9,7 @@ Outcome run_schedule(std::uint64_t seed, std::string* trace, Scale scale) {
   const bool is_large = scale == Scale::large;
   World world(seed, trace);
   if (scale == Scale::views) return run_views(world);
+  if (scale == Scale::blame) return run_blame(world);
   Settings settings = is_large ? choose_large_settings(world) : choose_settings(world);
   if (scale == Scale::bundles) favour_bundles(world, settings);
   const auto timeouts = scale == Scale::flows ? choose_long_timeouts(world, settings.size)

@@ -7,7 +7,7 @@ namespace landfall::sim {
 /// An ordinary schedule has up to 14 ranks. A large one has 128 or more, and all pairs talk. One
 /// of flows is an ordinary one with faults of single connections and of calls on top. One of views
 /// has programs and rules of its own. One of bundles has runs of messages, and bundles all it can.
-enum class Scale { ordinary, large, flows, views, bundles };
+enum class Scale { ordinary, large, flows, views, blame, bundles };
 
 /// Plays the schedule that `seed` stands for, and checks it. With `trace`, also tells the story.
 Outcome run_schedule(std::uint64_t seed, std::string* trace = nullptr,

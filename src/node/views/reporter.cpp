@@ -238,8 +238,9 @@ void ViewAgent::Reporter::follow_log() {
     changes_ = job.changes();
     core_.command([places = places_](Engine& engine) { engine.views().follow_log(*places); });
   }
-  core_.command([ended = follower_.ended_view()](Engine& engine) {
+  core_.command([ended = follower_.ended_view(), round = follower_.word().round](Engine& engine) {
     engine.views().end_up_to(ended, "the keeper has heard of its end");
+    engine.views().follow_round(round);
   });
   settle_commits();
   if (requests_.askers.empty()) return;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 namespace landfall::protocol {
@@ -128,6 +129,12 @@ bool FailureDetector::note_refused(Rank rank, bool is_certain) {
 
 void FailureDetector::note_replaced(Rank rank) { peers_[rank].broken_at = never; }
 
+void FailureDetector::ask_about_all(std::uint64_t round) {
+  unproven_ = {round, std::vector<Rank>(round == 0 ? 0 : peers_.size())};
+  std::iota(unproven_.ranks.begin(), unproven_.ranks.end(), 0);
+  asked_at_ = clock_.awake();
+}
+
 FailureDetector::Findings FailureDetector::poll() {
   // There is time to spare for less, and a busy peer adds that much too.
   const Duration grace = round_trip_ > 10 * config_.tick() ? round_trip_ : Duration::zero();
@@ -150,6 +157,10 @@ FailureDetector::Findings FailureDetector::poll() {
     if (peer.was_suspected || is_worth_asking(rank) || may_have_crashed(rank))
       doubtful_.push_back(rank);
   }
+  const auto has_run = [this](Rank rank) {
+    return rank == config_.rank || clock_.awake() - silence_of(rank) > asked_at_;
+  };
+  if (std::erase_if(unproven_.ranks, has_run) > 0) findings.unproven = unproven_;
   return findings;
 }
 

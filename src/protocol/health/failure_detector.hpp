@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,11 +28,22 @@ class FailureDetector {
     std::string why;
   };
 
+  /// The ranks that have not provably run since `ask_about_all` was called with that round.
+  struct Unproven {
+    std::uint64_t round = 0;
+    std::vector<Rank> ranks{};  ///< In rising order.
+  };
+
   struct Findings {
     std::vector<Loss> losses;
     /// The ranks that have become unheard, or have been heard again. Those whose proofs are merely
     /// late are left out: among busy hosts that is all of them at each tick, which would add load.
     std::vector<Rank> suspicion_changed;
+    std::optional<Unproven> unproven;  ///< If they have become fewer.
+
+    [[nodiscard]] bool empty() const {
+      return losses.empty() && suspicion_changed.empty() && !unproven;
+    }
   };
 
   FailureDetector(const Config& config, const AwakeClock& clock, Rank size);
@@ -55,6 +67,8 @@ class FailureDetector {
   bool note_refused(Rank rank, bool is_certain);
   void note_replaced(Rank rank);
 
+  /// Until the next call, the findings say who has not run since now. A round of 0 ends that.
+  void ask_about_all(std::uint64_t round);
   /// What has changed since the last call. Each wait gets one verdict at most.
   Findings poll();
   /// In rising order. As of the last `poll`, no other rank was worth asking.
@@ -122,6 +136,8 @@ class FailureDetector {
   Proofs proofs_;
   std::vector<Peer> peers_;
   std::vector<Rank> doubtful_;
+  Unproven unproven_;
+  Time asked_at_{};
   Duration round_trip_{};
   Time slow_since_{};  ///< No round trip has been quick since.
   Time sampled_at_{};

@@ -61,8 +61,7 @@ void Health::handle_tick() {
   detector_.note_heartbeats(gossip_.proofs());
   shared_.round_trip = detector_.round_trip();
   router_.handle_tick();
-  if (auto findings = detector_.poll();
-      findings.losses.size() + findings.suspicion_changed.size() > 0) {
+  if (auto findings = detector_.poll(); !findings.empty()) {
     host_.tell_engine([findings = std::move(findings)](HealthClient& engine) {
       engine.handle_findings(findings);
     });

@@ -70,6 +70,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   void note_keeper(const wire::Endpoint& endpoint) { router_.note_keeper(endpoint); }
   void set_awaited(std::span<const Interest> changes);
   void note_sign(const Sign& sign);
+  void ask_about_all(std::uint64_t round) { detector_.ask_about_all(round); }
   void note_broken(const wire::Member& member, bool was_unprovoked);
   void note_departure(const wire::Member& member);
   Precedence learn(const wire::Member& member);

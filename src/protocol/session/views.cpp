@@ -88,6 +88,28 @@ void Views::handle_revocation(ChannelId channel) {
   if (const CauseRef cause = messaging_.revocations().cause_for(channel)) end_soon(cause->text);
 }
 
+void Views::follow_round(std::uint64_t round) {
+  if (!are_used() || std::exchange(round_, round) == round) return;
+  unproven_.reset();
+  context_.tell_health([round](Health& health) { health.ask_about_all(round); });
+}
+
+void Views::handle_proofs(std::uint64_t round, std::vector<Rank> unproven) {
+  if (round != round_) return;
+  unproven_ = std::move(unproven);
+  on_change_();
+}
+
+bool Views::has_every_verdict(std::span<const wire::Member> holders,
+                              const wire::ViewReport& report) const {
+  return unproven_ && std::ranges::all_of(*unproven_, [&](Rank rank) {
+           const Peer& peer = context_.peer(rank);
+           // Nothing is awaited of a process that has not introduced itself.
+           return holders[rank].is_vacancy() || peer.member.life != holders[rank].life ||
+                  peer.has_left || std::ranges::binary_search(report.unreachable, rank);
+         });
+}
+
 void Views::take_stock(std::span<const wire::Member> holders, bool is_asking,
                        wire::ViewReport& report) {
   // First, so that no fresh session can carry a message of a view that has lost others.
@@ -104,7 +126,12 @@ void Views::take_stock(std::span<const wire::Member> holders, bool is_asking,
   report.knows_more = std::ranges::any_of(holders, [this](const wire::Member& holder) {
     return context_.peer(holder.rank).member.supersedes(holder);
   });
-  if (!are_used() || !is_over_) return;
+  if (are_used() && is_over_) list_the_missing(holders, is_asking, report);
+  if (has_every_verdict(holders, report)) report.answered_round = round_;
+}
+
+void Views::list_the_missing(std::span<const wire::Member> holders, bool is_asking,
+                             wire::ViewReport& report) {
   report.is_ready = is_asking && !has_operations();
   for (const wire::Member& holder : holders) {
     if (holder.is_vacancy()) continue;

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <optional>
 #include <span>
 #include <string>
 
@@ -42,6 +43,11 @@ class Views {
     if (number_ <= number) end(why);
   }
 
+  /// The keeper asks for this rank's verdict on every holder, unless `round` is 0.
+  void follow_round(std::uint64_t round);
+  /// Only these ranks have not provably run since this one heard of that round.
+  void handle_proofs(std::uint64_t round, std::vector<Rank> unproven);
+
   /// Fills in how this node stands. With `is_asking`, for a program that waits for the next view,
   /// it also ends the present one and readmits the lost, which takes several calls.
   void take_stock(std::span<const wire::Member> holders, bool is_asking, wire::ViewReport& report);
@@ -64,6 +70,10 @@ class Views {
 
   void tell_of_change();
   void end_soon(std::string why);
+  void list_the_missing(std::span<const wire::Member> holders, bool is_asking,
+                        wire::ViewReport& report);
+  [[nodiscard]] bool has_every_verdict(std::span<const wire::Member> holders,
+                                       const wire::ViewReport& report) const;
   /// Returns whether the session with `holder` is all that the next view needs.
   bool reach(const wire::Member& holder, wire::ViewReport& report);
   [[nodiscard]] bool has_lost(const wire::Member& holder) const;
@@ -78,6 +88,8 @@ class Views {
   bool is_over_ = true;
   bool has_met_a_keeper_ = false;
   std::string due_end_;
+  std::uint64_t round_ = 0;
+  std::optional<std::vector<Rank>> unproven_;
   /// The last process of each rank with which a session or a readmission has failed.
   absl::flat_hash_map<Rank, std::uint64_t> lost_lives_;
   /// The processes with which a session has failed since the present view began.

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # V6, F7: a model-made test. A job has 500 ranks (RANKS), so each reports every 2.5 s. Rank 1 is paused for 2.7 s (PAUSE) just after
 # a report (control: it is not). 0.2 s before it wakes, rank 0 is cut off from all others. All reach the keeper. Only rank 0 must go.
-# Known issue: the job went on without \{.*\b1: 
 # Rare: the pause must fit between two reports, and the cut must come in its last 0.3 s.
 # Heavy: it starts 500 ranks.
 source "$(dirname "$0")/../keeper/lib.sh"

@@ -13,7 +13,8 @@ void expect_sound(std::uint64_t seed, Scale scale = Scale::ordinary) {
                 << (scale == Scale::large ? " --large" : "")
                 << (scale == Scale::flows ? " --flows" : "")
                 << (scale == Scale::bundles ? " --bundles" : "")
-                << (scale == Scale::views ? " --views" : "");
+                << (scale == Scale::views ? " --views" : "")
+                << (scale == Scale::blame ? " --blame" : "");
 }
 
 class Schedules : public testing::TestWithParam<int> {};
@@ -71,6 +72,10 @@ INSTANTIATE_TEST_SUITE_P(Heavy, LargeSchedules,
 
 TEST(SchedulesOfViews, KeepEveryPromise) {
   for (int seed = 1; seed <= 200; ++seed) expect_sound(seed, Scale::views);
+}
+
+TEST(SchedulesOfBlame, RetireOnlyTheSmallerSide) {
+  for (int seed = 1; seed <= 100; ++seed) expect_sound(seed, Scale::blame);
 }
 
 TEST(SchedulesOfFlows, KeepEveryPromise) {

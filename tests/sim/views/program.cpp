@@ -86,9 +86,9 @@ void Program::call_keeper(const wire::ViewReport& report) {
   if (now < std::max(keeper_.paused_until, keeper_.cut_until[self_.rank]))
     return later(1s, [this] { take_stock(); });
   if (std::exchange(reported_, report) != report) {
-    world_.trace("{} reports: view {}, over {}, ready {}, unreachable [{}]",
+    world_.trace("{} reports: view {}, over {}, ready {}, unreachable [{}], round {}",
                  process_.station().name, report.view, report.is_over, report.is_ready,
-                 fmt::join(report.unreachable, " "));
+                 fmt::join(report.unreachable, " "), report.answered_round);
   }
   const wire::Letter call = follower_.call_with(report);
   const wire::Letter answer = keeper_.desk->answer(call.greeting, now);
@@ -103,11 +103,12 @@ void Program::call_keeper(const wire::ViewReport& report) {
 
 void Program::take_answer(const wire::Letter& answer) {
   if (follower_.take(answer) >= membership::Follower::Answer::behind) return;
-  process_.post(
-      [places = follower_.job().places(), ended = follower_.ended_view()](Engine& engine) {
-        engine.views().follow_log(places);
-        engine.views().end_up_to(ended, "the keeper says so");
-      });
+  process_.post([places = follower_.job().places(), ended = follower_.ended_view(),
+                 round = follower_.word().round](Engine& engine) {
+    engine.views().follow_log(places);
+    engine.views().end_up_to(ended, "the keeper says so");
+    engine.views().follow_round(round);
+  });
   if (commit_) {
     using Fate = membership::Follower::Fate;
     if (const Fate fate = follower_.fate_of(*commit_); fate != Fate::open) {

@@ -61,6 +61,27 @@ class ViewJob {
     expect_no_retirements(inside);
   }
 
+  /// The same, although ranks and the keeper pause for under 5 s at a time, before and after the
+  /// cut.
+  void split_among_pauses() {
+    const std::vector<Rank> inside = some_ranks((size() - 1) / 2);
+    world_.after(6s, [this, inside] { partition(inside, 50s); });
+    for (Rank who = 0; who <= size(); ++who) {
+      for (Duration at = random_.between(0s, 16s); at < 22s; at += random_.between(8s, 20s)) {
+        world_.after(at, [this, who, duration = random_.between(500ms, 4800ms)] {
+          if (who < size()) return pause(who, duration);
+          keeper_.paused_until = world_.now() + duration;
+        });
+      }
+    }
+    world_.run_for(45s);
+    expect_no_retirements(inside);
+    for (const Rank rank : inside) {
+      if (!latest_[rank]->was_retired())
+        stage_.verdict.add("resumes_in_time", "rank {} is cut off, and was not retired", rank);
+    }
+  }
+
   /// Only ends and short pauses, none of which is any reason to retire a running process.
   void disturb_mildly() {
     for (unsigned left = random_.between(1, 4); left > 0; --left) {
@@ -351,6 +372,15 @@ Outcome run_views(World& world) {
   if (theme == 2) job.lose_a_host_without_a_keeper();
   if (theme == 3) job.restart_keeper_with_an_old_log();
   if (theme > 3) job.disturb_wildly();
+  return job.conclude();
+}
+
+Outcome run_blame(World& world) {
+  Random& random = world.random;
+  world.physics.latency = random.spread(5us, 5ms);
+  const Rank size = random.one_in(10) ? random.between(8, 20) : random.between(3, 6);
+  ViewJob job(world, size, random.pick<Duration>({0s, 100ms, 5s}));
+  job.split_among_pauses();
   return job.conclude();
 }
 
