@@ -127,12 +127,12 @@ std::optional<Entry> Arbiter::decide(Clock::time_point wall, Clock::duration rep
   if (auto entry = retire_the_crashed()) return entry;
   is_stuck_ = false;
   if (!returned_.empty() && hears_half(now)) returned_.clear();
-  const std::vector<Gap> open = gaps();
-  if (auto entry = settle_dispute(open, now)) return entry;
+  std::vector<Gap> open = gaps();
   if (now >= awaits_returns_until_) {
     if (auto entry = retire_the_silent(open, now)) return entry;
     if (auto entry = retire_the_unheard(now)) return entry;
   }
+  if (auto entry = settle_dispute(std::move(open), now)) return entry;
   if (expects_a_replacement(now, replacement_time) || !are_all_ready(now)) return std::nullopt;
   if (auto entry = retire_for_breaks(now)) return entry;
   return entry_for_job(Entry::Kind::view, job_.view().number + 1);
@@ -202,8 +202,9 @@ std::vector<wire::Member> Arbiter::doubts(Clock::time_point wall) const {
   return doubts;
 }
 
-/// A process that the keeper cannot reach either could join no view. But its accuser may be the one
-/// that is cut off, so the silence itself must outlast any hiccup.
+/// A process that the keeper cannot reach either could join no view. But its accusers may be the
+/// ones that are cut off. So the silence itself must outlast any hiccup, and half of the job, or
+/// all that the keeper hears, must have lost the process.
 std::optional<Entry> Arbiter::retire_the_silent(std::span<const Gap> gaps,
                                                 Clock::time_point now) const {
   if (gaps.empty()) return std::nullopt;
@@ -224,15 +225,18 @@ std::optional<Entry> Arbiter::retire_the_silent(std::span<const Gap> gaps,
   const Clock::duration slack =
       std::max<Clock::duration>(idle_report_period(job_.size()) - 2600ms, 0s);
   const Roster holders = job_.holders();
+  const std::size_t half = (holders.size() + 1) / 2;
+  const std::size_t heard = std::ranges::count_if(
+      holders, [&](const wire::Member& each) { return is_heard(each.rank, now); });
   Entry entry{Entry::Kind::retire};
   for (const wire::Member& holder : holders) {
     const auto [accusers, accused_since] = accusations[holder.rank];
-    if (accusers == 0 || runs(holder.rank, now)) continue;
+    if (accusers == 0 || accusers < std::min(half, heard) || runs(holder.rank, now)) continue;
     // The keeper has called it ever since it was accused.
     Clock::time_point silent_since = accused_since;
     if (const auto sign = last_sign_of(holder.rank)) {
       silent_since = std::clamp(accused_since, *sign, *sign + slack);
-    } else if (2 * std::size_t{accusers} >= holders.size()) {
+    } else if (accusers >= half) {
       silent_since = {};  // It fell silent before this keeper's time, as half of the job has seen.
     }
     if (now - silent_since >= hiccup) entry.members.push_back(holder);
@@ -251,7 +255,9 @@ bool Arbiter::have_all_answered() const {
   });
 }
 
-std::optional<Entry> Arbiter::settle_dispute(std::span<const Gap> gaps, Clock::time_point now) {
+std::optional<Entry> Arbiter::settle_dispute(std::vector<Gap> gaps, Clock::time_point now) {
+  // One that has never reported may be dead, which is none of its accusers' fault.
+  std::erase_if(gaps, [this](const Gap& gap) { return reporter_of(gap.to) == nullptr; });
   const Dispute::Standing standing{
       .now = now,
       .fresh_name = static_cast<std::uint64_t>(wall_.time_since_epoch().count()),

@@ -104,7 +104,7 @@ class Arbiter {
   [[nodiscard]] std::optional<Entry> retire_the_silent(std::span<const Gap> gaps,
                                                        Clock::time_point now) const;
   [[nodiscard]] bool have_all_answered() const;
-  std::optional<Entry> settle_dispute(std::span<const Gap> gaps, Clock::time_point now);
+  std::optional<Entry> settle_dispute(std::vector<Gap> gaps, Clock::time_point now);
   std::optional<Entry> retire_the_unheard(Clock::time_point now);
   bool expects_a_replacement(Clock::time_point now, Clock::duration replacement_time);
   [[nodiscard]] bool are_all_ready(Clock::time_point now) const;

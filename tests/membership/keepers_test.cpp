@@ -563,6 +563,17 @@ TEST_F(Keepers, ThatAreNewSpareAPausedRankWhichOnlyTheSmallerSideHasLost) {
   EXPECT_THAT(retired_by(second), ElementsAre(0));
 }
 
+TEST_F(Keepers, BlameNobodyForLosingReplacementsThatHaveDied) {
+  is_launchers = true;
+  Desk& first = start_job(3);
+  replace(first, 1);
+  replace(first, 2);
+  members[0].unreachable = {1, 2};
+  run(first, {0}, 10s);
+  EXPECT_THAT(retired_by(first), ElementsAre(1, 2));
+  EXPECT_THAT(first.log().find(process(0).run)->holders(), testing::SizeIs(1));
+}
+
 TEST_F(Keepers, SpareTheLastPeerToRegainARankThatWasCutOff) {
   Desk& first = start_job(4);
   run(first, {1, 2, 3}, 6s);
@@ -581,7 +592,7 @@ TEST_F(Keepers, ThatWereCutOffGiveAllRanksTimeToGetThroughAgain) {
   run(first, {0}, 5s);
   run(first, {0, 1}, 3s);
   EXPECT_THAT(retired_by(first), IsEmpty());
-  members[0].unreachable = {4};
+  for (const Rank rank : {0, 1, 2, 3}) members[rank].unreachable = {4};
   run(first, {0, 1, 2, 3}, 5s);
   EXPECT_THAT(retired_by(first), ElementsAre(4));
 }

@@ -10,7 +10,7 @@ ranks = job.start()
 must(ranks, "view")
 count = 20 if CONTROL else 3000
 must(ranks[:1], f"commit 1 {count} 4096", 45)
-must(ranks, f"commit {count}")
+must(ranks, f"commit {count} {count} 4096")
 sh(f"tc qdisc add dev {keeper.host.name} root tbf rate 50mbit burst 64k latency 50ms")
 keeper.kill()
 keeper = job.keeper()

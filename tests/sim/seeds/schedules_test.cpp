@@ -75,7 +75,7 @@ TEST(SchedulesOfViews, KeepEveryPromise) {
 }
 
 TEST(SchedulesOfBlame, RetireOnlyTheSmallerSide) {
-  for (int seed = 1; seed <= 100; ++seed) expect_sound(seed, Scale::blame);
+  for (int seed = 1; seed <= 200; ++seed) expect_sound(seed, Scale::blame);
 }
 
 TEST(SchedulesOfFlows, KeepEveryPromise) {
