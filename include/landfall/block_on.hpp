@@ -1,5 +1,6 @@
 #pragma once
 
+#include <concepts>
 #include <future>
 #include <utility>
 
@@ -8,15 +9,31 @@
 
 namespace landfall {
 
-/// Calls `post` with a callback, sleeps until that has run, and returns its argument. It is for
-/// setting up and winding down, on a thread that is not the ready queue's only worker.
+namespace detail {
+
+template <typename Result>
+struct Answer {
+  void operator()(Result result) { promise.set_value(std::move(result)); }
+  template <typename Blocks>
+  requires std::constructible_from<Result, Completion, Blocks>
+  void operator()(Completion done, Blocks blocks) {
+    promise.set_value(Result(std::move(done), std::move(blocks)));
+  }
+
+  std::promise<Result> promise;
+};
+
+}  // namespace detail
+
+/// Calls `post` with a callback, sleeps until that has run, and returns its argument. For a get,
+/// `Result` is a `std::pair` of both arguments.
+///
+/// A callback that is given straight to one of Landfall's calls needs no worker, so any worker may
+/// wait. Other threads also wait for the earlier callbacks of a queue that keeps their order.
 template <typename Result = Completion, typename Post>
 Result block_on(Post post) {
-  std::promise<Result> promise;
-  std::future<Result> future = promise.get_future();
-  auto answer = [promise = std::move(promise)](Result result) mutable {
-    promise.set_value(std::move(result));
-  };
+  detail::Answer<Result> answer;
+  std::future<Result> future = answer.promise.get_future();
   post(detail::Waking(std::this_thread::get_id(), std::move(answer)));
   WaitObserver::wait_for(future);
   return future.get();

@@ -36,7 +36,8 @@ class LANDFALL_API Collectives {
 
   /// Replaces each of `values` with the combination of all members' values, taken in rank order.
   /// The result has the same bits on every member, and in every run with these members and sizes.
-  /// `how` is a `Reduce`, or an associative function `T(const T& lower, const T& higher)`.
+  /// `how` is a `Reduce`, or an associative function `T(const T& lower, const T& higher)`. That
+  /// runs on workers, unless it is wrapped in `AtOnce`.
   template <LastingRange R, typename How>
   void allreduce(R&& values, How how, Callback callback) {
     using Element = std::ranges::range_value_t<R>;

@@ -18,15 +18,25 @@ namespace landfall {
 /// Integer sums wrap around. A NaN wins every minimum and maximum, so that it is noticed.
 enum class Reduce : std::uint8_t { sum, min, max };
 
+/// Wraps a reduction's function so that it runs on Landfall's threads, and needs no worker. It must
+/// then only compute: it may not wait, close the node or call `exit`.
+template <typename F>
+struct AtOnce {
+  explicit AtOnce(F own_function) : function(std::move(own_function)) {}
+
+  F function;
+};
+
 /// How a reduction merges two arrays, with the element type erased.
 struct LANDFALL_API Combiner {
   /// Sets `lower[i]` to the combination of `lower[i]` and `higher[i]`. A program's own function
-  /// runs on a worker.
+  /// runs on a worker, unless `at_once` is set.
   Function<void(void* lower, const void* higher, std::size_t count)> combine;
   std::size_t element_bytes = 1;
   /// Members compare this, to catch those that differ in type or operation. A reduction refuses 0,
   /// so set it with `identity_named` unless `of` has made the combiner.
   std::uint32_t identity = 0;
+  bool at_once = false;  ///< As `AtOnce` says. Members need not agree on it.
 
   template <typename T, std::invocable<const T&, const T&> F>
   static Combiner of(F function, std::uint32_t identity = identity_of<T>(users_function)) {
@@ -40,6 +50,13 @@ struct LANDFALL_API Combiner {
       for (std::size_t i = 0; i < count; ++i) into[i] = function(into[i], from[i]);
     };
     return {std::move(each), sizeof(T), identity};
+  }
+
+  template <typename T, std::invocable<const T&, const T&> F>
+  static Combiner of(AtOnce<F> wrapped) {
+    Combiner combiner = of<T>(std::move(wrapped.function));
+    combiner.at_once = true;
+    return combiner;
   }
 
   template <typename T>

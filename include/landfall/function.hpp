@@ -1,8 +1,10 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <concepts>
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <new>
@@ -36,14 +38,18 @@ inline constexpr bool is_nullable<std::move_only_function<Signature>> = true;
 template <typename T>
 inline constexpr bool holds_up_others = false;
 
-/// A callable that runs none of the program's code, and only ends the sleep of that thread. With an
-/// empty `sleeper` it is like any other.
+/// A short callable that only ends the sleep of that thread, so Landfall's threads may run it. With
+/// an empty `sleeper` it is like any other.
 template <typename F>
 struct Waking : F {
   Waking(std::thread::id thread, F callable) : F(std::move(callable)), sleeper(thread) {}
 
   std::thread::id sleeper;
 };
+
+/// The `sleeper` of a callable that needs no worker, and waits for no earlier callback either. It
+/// is not empty, and no thread has it.
+inline std::thread::id any_sleeper() { return std::bit_cast<std::thread::id>(std::uintptr_t{1}); }
 
 template <typename F>
 struct Boxed {

@@ -456,7 +456,7 @@ LANDFALL_API landfall_code landfall_allreduce_with(landfall_collectives* collect
                                                    const char* name, landfall_combine combine,
                                                    landfall_callback callback, void* context);
 
-/// How the calls below combine values. Set `type` and `how`, or else the other four.
+/// How the calls below combine values. Set `type` and `how`, or else the others.
 typedef struct landfall_combiner {
   landfall_type type;
   landfall_reduce how;
@@ -464,7 +464,13 @@ typedef struct landfall_combiner {
   void* context;  ///< For `combine`. It must last until the operation's callback.
   size_t element_bytes;
   const char* name;  ///< As for `landfall_allreduce_with`.
+  /// `combine` runs on Landfall's threads, and needs no worker. It must then only compute.
+  bool at_once;
 } landfall_combiner;
+
+LANDFALL_API landfall_code landfall_allreduce_by(landfall_collectives* collectives, void* values,
+                                                 size_t count, const landfall_combiner* combiner,
+                                                 landfall_callback callback, void* context);
 
 /// `values` is a block for each of the `members`, and `counts` has their numbers of elements.
 LANDFALL_API landfall_code landfall_reduce_scatter(landfall_collectives* collectives, void* values,

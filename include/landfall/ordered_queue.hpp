@@ -14,6 +14,8 @@ class LANDFALL_API OrderedQueue final : public ReadyQueue {
   void push(Batch batch) noexcept override;
   /// That of `workers`.
   [[nodiscard]] std::size_t backlog() const noexcept override;
+  [[nodiscard]] bool owes_callbacks_in_order() const noexcept override;
+  [[nodiscard]] bool has_worker(std::thread::id thread) const noexcept override;
   void confine_workers(std::span<const unsigned> cores) override;
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override;
 

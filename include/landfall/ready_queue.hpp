@@ -21,8 +21,8 @@ class LANDFALL_API Job {
   /// process through std::terminate, as it would on a std::thread.
   virtual void run() noexcept = 0;
 
-  /// The thread that sleeps in `block_on`, if this job does nothing but wake it. Any thread may run
-  /// such a job, since it holds none of the program's code.
+  /// The thread that sleeps in `block_on`, if this job does nothing but wake it. A node runs such a
+  /// job itself, since it holds none of the program's code.
   [[nodiscard]] virtual std::thread::id sleeper() const { return {}; }
 
   /// Belongs to whichever queue holds the job.
@@ -117,6 +117,12 @@ class LANDFALL_API ReadyQueue {
   /// Whether `push` is safe inside a post, whatever locks the posting thread holds. A loaded rank
   /// then has its workers write some sends, which shortens a solver's steps.
   [[nodiscard]] virtual bool push_takes_no_lock() const noexcept { return false; }
+
+  /// Whether it promises to run callbacks in order, and has one that has not returned. Only then
+  /// does `block_on` take its turn in the queue, and only on a thread that is no worker.
+  [[nodiscard]] virtual bool owes_callbacks_in_order() const noexcept { return false; }
+  /// Whether its jobs may need this thread. An `OrderedQueue` asks the queue below it.
+  [[nodiscard]] virtual bool has_worker(std::thread::id /*thread*/) const noexcept { return false; }
 
  protected:
   /// Whether exit() is destroying statics while a node is open. Its peers can then keep a queue

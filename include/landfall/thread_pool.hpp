@@ -31,9 +31,12 @@ class LANDFALL_API ThreadPool final : public ReadyQueue {
   [[nodiscard]] std::size_t backlog() const noexcept override;
   [[nodiscard]] unsigned worker_count() const noexcept override;
   [[nodiscard]] bool push_takes_no_lock() const noexcept override { return true; }
+  [[nodiscard]] bool owes_callbacks_in_order() const noexcept override;
+  [[nodiscard]] bool has_worker(std::thread::id thread) const noexcept override;
   void confine_workers(std::span<const unsigned> cores) override;
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override;
-  void submit(Function<void()> task) { push(Batch(Job::from(std::move(task)))); }
+  /// Queues a task behind the callbacks. Unlike those, it holds up no `block_on`.
+  void submit(Function<void()> task);
   /// From now on each idle worker sleeps in what `make_wait` makes for it, as a rule
   /// `Node::make_idle_wait`. Only the first call counts.
   void cooperate(const std::function<std::unique_ptr<IdleWait>()>& make_wait);

@@ -42,7 +42,9 @@ Combiner to_combiner(const landfall_combiner* given) {
   required(given, "the combiner");
   if (given->combine == nullptr && given->name == nullptr && given->element_bytes == 0)
     return to_combiner(given->type, given->how);
-  return to_combiner(given->combine, given->context, given->element_bytes, given->name);
+  Combiner own = to_combiner(given->combine, given->context, given->element_bytes, given->name);
+  own.at_once = given->at_once;
+  return own;
 }
 
 /// Of the array that is made of blocks with these numbers of elements.
@@ -97,6 +99,15 @@ landfall_code landfall_allreduce_with(landfall_collectives* collectives, void* v
   return guarded([&] {
     allreduce(unwrap(collectives), values, count,
               to_combiner(combine, context, element_bytes, name), to_callback(callback, context));
+  });
+}
+
+landfall_code landfall_allreduce_by(landfall_collectives* collectives, void* values, size_t count,
+                                    const landfall_combiner* combiner, landfall_callback callback,
+                                    void* context) {
+  return guarded([&] {
+    allreduce(unwrap(collectives), values, count, to_combiner(combiner),
+              to_callback(callback, context));
   });
 }
 

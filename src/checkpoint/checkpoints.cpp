@@ -64,8 +64,6 @@ struct Checkpoints::State {
     ++pending;
     thread.run_at(
         {}, [this, has_callback, call = std::move(call), done = std::move(done)]() mutable {
-          const std::thread::id sleeper = done.sleeper();
-          waiter.work_for(sleeper);
           Completion end{
               .error = checkpoint::error_of(call), .peer = node.rank(), .ready_at = Clock::now()};
           // The other members may be waiting for this one's next step.
@@ -74,11 +72,7 @@ struct Checkpoints::State {
             detail::log_warning(node,
                                 "a checkpoint call with no callback failed: " + end.error.message);
           --pending;
-          auto tell = [done = std::move(done), end = std::move(end)]() mutable {
-            done(std::move(end));
-          };
-          has_callback ? detail::push(node, *Job::from(detail::Waking(sleeper, std::move(tell))))
-                       : tell();
+          done(std::move(end));
         });
   }
 

@@ -24,7 +24,8 @@ class Published {
   Published(const Store& store, const Images& images) : store_(store) {
     for (const auto& [name, image] : images) {
       keys_.push_back(name.key());
-      store.publish(keys_.back(), image, [kept = image](const Completion&) {});
+      store.publish(keys_.back(), image,
+                    detail::Waking(detail::any_sleeper(), [kept = image](const Completion&) {}));
     }
   }
   Published(const Published&) = delete;

@@ -38,9 +38,7 @@ class Group {
     waiter_.await([&](Callback done) {
       const std::thread::id sleeper = done.sleeper();
       Combiner combiner = Combiner::of<T>(how);
-      combiner.combine =
-          detail::Waking(sleeper, [combine = std::move(combiner.combine)](
-                                      auto... arguments) mutable { combine(arguments...); });
+      combiner.at_once = true;
       auto then = [kept, done = std::move(done)](Completion end) mutable { done(std::move(end)); };
       collectives_.allreduce_bytes(*kept, std::move(combiner),
                                    detail::Waking(sleeper, std::move(then)));

@@ -47,7 +47,7 @@ void Waiter::require_view() const {
 
 Waiter::Outcome Waiter::start(Post post) const {
   auto outcome = std::make_shared<std::optional<Error>>();
-  post(detail::Waking(state_->sleeper, [state = state_, outcome](Completion done) {
+  post(detail::Waking(detail::any_sleeper(), [state = state_, outcome](Completion done) {
     const std::scoped_lock lock(state->mutex);
     *outcome = std::move(done.error);
     state->has_changed.notify_all();

@@ -11,7 +11,8 @@
 namespace landfall::checkpoint {
 
 /// Every wait of the checkpoints' thread goes through this, so that it can be cut short with no
-/// help from a worker or a disk. Whatever it waits for must own the memory that it uses.
+/// help from a worker or a disk. Whatever it waits for must own the memory that it uses. The
+/// callbacks that it posts need no worker, nor do wrappers of them that name the same `sleeper`.
 class Waiter {
  public:
   using Post = absl::FunctionRef<void(Callback)>;
@@ -23,10 +24,6 @@ class Waiter {
   void watch(const View& view, const Channel& channel) const;
   /// Ends all waits, now and later. Any thread may call it.
   void stop() const;
-
-  /// The waits from now on are steps of a call for which this thread, if any, is in `block_on`.
-  /// Their callbacks name it, so that they need no free worker.
-  void work_for(std::thread::id sleeper) const { state_->sleeper = sleeper; }
 
   /// Throws if the view has ended, a member has left or the node has closed.
   void require_view() const;
@@ -44,7 +41,6 @@ class Waiter {
     std::uint64_t view = 0;
     Error views_end;
     bool is_stopped = false;
-    std::thread::id sleeper;  ///< Only the checkpoints' thread uses it.
   };
   using Outcome = std::shared_ptr<std::optional<Error>>;
 

@@ -56,12 +56,6 @@ Sources with(const Sources& ranks, Rank another) {
   return Sources::of(std::move(all));
 }
 
-/// A function of the library's own says so, by naming the same sleeper as the callback.
-void keep_on_workers_if_needed(Setting& setting, const Request& request) {
-  if (request.calls_the_program() && request.combiner.combine.sleeper() != setting.sleeper)
-    setting.sleeper = {};
-}
-
 }  // namespace
 
 struct Collectives::State {
@@ -98,7 +92,6 @@ struct Collectives::State {
                     .shared_tags = TagBlock::shared(first_number + number % most_under_way),
                     .name = fmt::format("{} {}", name_of(request.kind), number),
                     .callback = std::move(callback)};
-    keep_on_workers_if_needed(setting, request);
     std::string fault = seat ? request.fault(seat->members().size())
                              : fmt::format("rank {} is not a member", channel.rank());
     if (!fault.empty()) {
@@ -106,7 +99,6 @@ struct Collectives::State {
     } else if (is_worth_slicing(request, seat->members().size())) {
       start_pipeline(std::move(setting), seat, std::move(request));
     } else {
-      setting.needs_no_worker = !request.calls_the_program();
       std::make_shared<collectives::Exchange>(std::move(setting), seat, std::move(request))
           ->start();
     }
@@ -179,7 +171,6 @@ void Collectives::reduce_bytes(const Sources& contributors, Tag tag, MutableBuff
   auto [others, guarded] = state_->others_among(contributors);
   Setting setting = state_->tagged_setting("reduce", guarded, tag, std::move(callback), options);
   Request request{Kind::reduce, tile.bytes(), {}, std::move(combiner)};
-  keep_on_workers_if_needed(setting, request);
   if (std::string fault = fault_in(tag, request); !fault.empty()) {
     refuse(std::move(setting), std::move(fault));
   } else {
@@ -192,7 +183,6 @@ void Collectives::contribute_bytes(Rank owner, Tag tag, ConstBuffer values, Comb
   Setting setting = state_->tagged_setting("reduce", owner, tag, std::move(callback), options);
   const std::span bytes(const_cast<std::byte*>(values.bytes().data()), values.bytes().size());
   Request request{Kind::reduce, bytes, {}, std::move(combiner)};
-  keep_on_workers_if_needed(setting, request);
   if (std::string fault = fault_in(tag, request); !fault.empty()) {
     refuse(std::move(setting), std::move(fault));
   } else if (owner == state_->channel.rank()) {

@@ -94,7 +94,10 @@ void Exchange::end_round_if_due() {
     start_round();
   };
   if (is_unchanged || carried_.empty()) return next();
-  combine_then(
+  const std::size_t operands = round.operands.size();
+  work_then(
+      operands > 1 && request_.combines() ? place_to_combine(operands * carried_.size())
+                                          : Where::here,
       [this, &round, first_slot] {
         merge(round, first_slot);
         return true;
@@ -122,7 +125,10 @@ std::span<std::byte> Exchange::values_in(std::size_t slot, Group group) const {
 }
 
 void Exchange::hand_over() {
-  if (is_agreed() && !memory::write_guarded(carried_, slots_[own_slot_])) fail_for_bad_buffer();
+  if (!is_agreed() || carried_.empty()) return;
+  work_then(
+      detail::is_resident(channel(), carried_) ? Where::here : Where::aside,
+      [this] { return memory::write_guarded(carried_, slots_[own_slot_]); }, [] {});
 }
 
 /// No member can finish before this rank's value has reached it, so until then one that leaves has

@@ -40,16 +40,62 @@ bool Folding::agrees_with(Rank peer, const Signature& theirs) {
   return false;
 }
 
-void Folding::combine_then(std::function<bool()> work, Function<void()> next) {
-  to_combine_.emplace_back(std::move(work), std::move(next));
-  if (to_combine_.size() > 1) return;
-  for (; !to_combine_.empty() && result_.ok(); to_combine_.pop_front()) {
-    auto& first = to_combine_.front();
-    bool is_good = false;
-    call_unlocked([&] { is_good = first.first(); });
-    if (!is_good) fail_for_bad_buffer();
-    if (result_.ok()) first.second();
+Folding::Where Folding::place_to_combine(std::size_t resident_bytes) const {
+  // Either takes about 100 us, for which records can wait. The program's function may be far slower
+  // than a sum.
+  const std::size_t most_bytes = request_.calls_the_program() ? 16 << 10 : 1 << 20;
+  return request_.needs_a_worker() || resident_bytes > most_bytes ? place_to_combine()
+                                                                  : Where::here;
+}
+
+void Folding::prepare_to_combine() {
+  if (request_.combines() && !request_.needs_a_worker()) reserve_a_thread();
+}
+
+void Folding::work_then(Where where, std::function<bool()> work, Function<void()> next) {
+  works_.push_back({where, std::move(work), std::move(next)});
+  if (works_.size() == 1) take_up_work();
+}
+
+void Folding::take_up_work() {
+  while (!works_.empty() && result_.ok()) {
+    Work& first = works_.front();
+    if (first.where == Where::here) {
+      first.run();
+      end_first_work();
+      continue;
+    }
+    Callback step = then([this] {
+      end_first_work();
+      take_up_work();
+    });
+    Job& job = *Job::from([&first, step = std::move(step)]() mutable {
+      first.run();
+      step({});
+    });
+    return first.where == Where::aside ? run_aside(job) : detail::push(channel(), job);
   }
+}
+
+void Folding::Work::run() noexcept {
+  try {
+    if (!work()) outcome = Outcome::bad_buffer;
+  } catch (const std::bad_alloc&) {
+    outcome = Outcome::no_room;
+  }
+}
+
+void Folding::end_first_work() {
+  Work& first = works_.front();
+  if (first.outcome == Work::Outcome::no_room) throw std::bad_alloc();
+  first.outcome == Work::Outcome::done ? first.next() : fail_for_bad_buffer();
+  works_.pop_front();
+}
+
+/// The destructors of the function's captures are the program's code too.
+void Folding::wind_up() {
+  if (!request_.needs_a_worker()) return;
+  detail::push(channel(), *Job::from([function = std::move(request_.combiner.combine)] {}));
 }
 
 void Folding::combine(std::span<std::byte> lower, std::span<const std::byte> higher) {

@@ -35,10 +35,20 @@ class Folding : public Operation {
   /// Fails the operation if it returns false.
   bool agrees_with(Rank peer, const Signature& theirs);
 
+  enum class Where : std::uint8_t { here, aside, on_a_worker };
+
   /// Runs `work`, and then `next` as part of a step. The program's function may keep state, so only
-  /// one `work` runs at a time. It may also wait, so other steps may run meanwhile. `work` returns
-  /// false if the program's buffer is bad.
-  void combine_then(std::function<bool()> work, Function<void()> next);
+  /// one `work` runs at a time. Unless that is `here`, other steps may run meanwhile. `work`
+  /// returns false if the program's buffer is bad.
+  void work_then(Where where, std::function<bool()> work, Function<void()> next);
+  /// For work that combines slices of the program's buffer, which may have to be paged in.
+  [[nodiscard]] Where place_to_combine() const {
+    return request_.needs_a_worker() ? Where::on_a_worker : Where::aside;
+  }
+  /// For work that combines that many bytes, none of which can wait for a page.
+  [[nodiscard]] Where place_to_combine(std::size_t resident_bytes) const;
+  /// Call it while posting, if slices may be combined.
+  void prepare_to_combine();
   /// For `work`.
   void combine(std::span<std::byte> lower, std::span<const std::byte> higher);
 
@@ -48,8 +58,20 @@ class Folding : public Operation {
   const Signature signature_ = request_.signature();
 
  private:
-  /// The first is with the program's function.
-  std::list<std::pair<std::function<bool()>, Function<void()>>> to_combine_;
+  struct Work {
+    Where where;
+    std::function<bool()> work;
+    Function<void()> next;
+    enum class Outcome : std::uint8_t { done, bad_buffer, no_room } outcome = Outcome::done;
+
+    void run() noexcept;
+  };
+
+  void wind_up() override;
+  void take_up_work();
+  void end_first_work();
+
+  std::list<Work> works_;  ///< The first is under way.
 };
 
 }  // namespace landfall::collectives

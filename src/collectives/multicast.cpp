@@ -48,11 +48,7 @@ class Participant : public Operation {
   Function<void(const Error&)> from_relays(auto next) {
     return [service = service_, name = name(), peer = result_.peer,
             step = then(std::move(next))](const Error& error) mutable {
-      Completion done{.peer = peer, .ready_at = Clock::now()};
-      if (error) done.error = store::restated_for(name, error);
-      const std::thread::id sleeper = step.sleeper();
-      auto take = [step = std::move(step), done]() mutable { step(done); };
-      service->deliver(detail::Waking(sleeper, std::move(take)), done.error);
+      step({.error = error ? store::restated_for(name, error) : Error(), .peer = peer});
     };
   }
 
@@ -62,10 +58,8 @@ class Participant : public Operation {
                                 nullptr);
   }
 
-  /// It must happen even if all the others have left. On a closed node it runs inside the call.
-  void take_back(Function<void(Machine&)> step) {
-    call_unlocked([&] { service_->post(std::move(step)); });
-  }
+  /// It must happen even if all the others have left.
+  void take_back(Function<void(Machine&)> step) { service_->post(std::move(step)); }
 
   std::shared_ptr<Service> service_;
 };
@@ -140,6 +134,8 @@ class Receiver final : public Participant {
   [[nodiscard]] bool is_awaited_by_all() const override { return false; }
 
   void begin() override {
+    // That may start a thread, which is no work for a later step.
+    if (is_relayed(buffer_.size()) && !find_relays()) return;
     send(root_, result_.tag, bytes_of(ready_).bytes());
     receive(root_, tags()[control_index], {bytes_of(start_), buffer_}, [this] { fetch_tile(); });
   }
@@ -150,7 +146,7 @@ class Receiver final : public Participant {
       return fail_for_nonsense_from(root_);
     }
     result_.size = start_.tile_bytes;
-    if (!is_relayed(start_.tile_bytes) || !find_relays()) return;
+    if (!is_relayed(start_.tile_bytes) || !may_post()) return;
     store::Downloads::Request request{.edition = start_.edition,
                                       .buffer = buffer_.first(start_.tile_bytes),
                                       .memory = lend(),

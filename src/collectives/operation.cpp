@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "protocol/base/allocation.hpp"
+
 namespace landfall::collectives {
 namespace {
 
@@ -38,33 +40,15 @@ void Operation::start() {
   // The node sees only the posts, so a drain must be told of the whole.
   setting_.callback =
       detail::begin_work(channel(), std::move(setting_.callback), /*holds_drains=*/true, &alarm_);
-  // A queue may run a callback before its post returns, so the guard is posted without the lock.
-  // The claim keeps the operation from ending meanwhile.
-  resumption_.claim.emplace(*this);
-  absl::Cleanup withdraw = [this] { resumption_.claim.reset(); };
+  beginning_.claim.emplace(*this);
+  absl::Cleanup withdraw = [this] { beginning_.claim.reset(); };
   post_guard(needs_every_member());
   std::move(withdraw).Cancel();
-
-  std::unique_lock lock(mutex_);
   // An earlier `Collectives` on this channel may have an operation of this number pending.
-  if (turn_ && !setting_.registry->enter(*turn_, resumption_)) return;
-  if (result_.ok()) attempt([this] { begin(); });
-  has_begun_ = true;
-  const bool has_posted = outstanding_ > 1;
-  if (has_posted) resumption_.claim.reset();
-  lock.unlock();
-  if (setting_.opening_tag) end_turn();
-  // If nothing was posted, the callback still belongs on a worker.
-  has_posted ? run_due_steps() : detail::push(channel(), resumption_);
+  if (!turn_ || setting_.registry->enter(*turn_, beginning_)) beginning_.run();
 }
 
 Callback Operation::in_turn(Callback step) {
-  if (!setting_.needs_no_worker) {
-    if (setting_.sleeper == std::thread::id()) return step;
-    return detail::Waking(setting_.sleeper, [step = std::move(step)](Completion done) mutable {
-      step(std::move(done));
-    });
-  }
   struct DueStep final : Job {
     explicit DueStep(Callback own_step) : step(std::move(own_step)) {}
     void run() noexcept override { std::unique_ptr<DueStep>(this)->step(std::move(done)); }
@@ -81,6 +65,8 @@ Callback Operation::in_turn(Callback step) {
 }
 
 void Operation::run_due_steps() {
+  const protocol::AllocationScope scope(
+      true);  // As on the control thread, which usually does this.
   for (std::size_t entries = entries_; entries > 0; entries = entries_ -= entries)
     due_steps_.take().run_all();
 }
@@ -90,22 +76,21 @@ void Operation::run_due_steps() {
 void Operation::post_guard(bool needs_all) {
   PostOptions guarding = options();
   guarding.revoke_on_close = is_awaited_by_all();
-  detail::receive(channel(), setting_.members, own_tags_[guard_index], {},
-                  in_turn([self = shared_from_this(), needs_all](const Completion& done) {
-                    self->handle_guard(done, needs_all);
-                  }),
-                  guarding,
-                  {.id = &guard_,
-                   .alarm = &alarm_,
-                   .is_guard = true,
-                   .needs_all = needs_all,
-                   .is_inner = setting_.needs_no_worker});
+  detail::receive(
+      channel(), setting_.members, own_tags_[guard_index], {},
+      in_turn([this, needs_all](const Completion& done) { handle_guard(done, needs_all); }),
+      guarding,
+      {.id = &guard_,
+       .alarm = &alarm_,
+       .is_guard = true,
+       .needs_all = needs_all,
+       .is_inner = true});
 }
 
-void Operation::Resumption::run() noexcept {
+void Operation::Beginning::run() noexcept {
   const std::shared_ptr<Operation> self = claim->redeem();
-  self->take_step({.ready_at = Clock::now()}, [&] {
-    if (!std::exchange(self->has_begun_, true)) self->begin();
+  self->take_step({}, [&] {
+    self->begin();
     // With no post of its own, only the guard can tell whether the channel is still open.
     self->awaits_guard_ = self->awaits_guard_ || self->outstanding_ == 1;
   });
@@ -117,29 +102,15 @@ void Operation::end_turn() {
   if (!turn_) return;
   Job* const next = setting_.registry->leave(*turn_);
   turn_.reset();
-  if (next != nullptr) detail::push(channel(), *next);
+  if (next != nullptr) run_aside(*next);
 }
 
-bool Operation::is_guard_due_for_cancel() {
-  return !guards_end_ && std::exchange(cancelled_guard_, guard_) != guard_;
+void Operation::reserve_a_thread() {
+  if (!reservation_) reservation_ = detail::sum_threads_of(channel()).reserve();
 }
 
-void Operation::conclude_if_due(std::unique_lock<std::mutex> lock) {
-  if (!setting_.needs_no_worker) return finish_if_due(std::move(lock));
-  if (outstanding_ > 0) return;
-  result_.ready_at = Clock::now();
-  conclusion_.claim.emplace(*this);
-  // Its part is done, so neither a later loss nor this node's closing should fail anyone.
-  if (is_guard_due_for_cancel()) channel().cancel(OperationId{guard_});
-  lock.unlock();
-  detail::push(channel(), conclusion_);
-}
-
-void Operation::Conclusion::run() noexcept {
-  const std::shared_ptr<Operation> self = claim->redeem();
-  std::unique_lock lock(self->mutex_);
-  --self->outstanding_;
-  self->finish_if_due(std::move(lock));
+void Operation::run_aside(Job& job) {
+  if (!detail::sum_threads_of(channel()).submit(job)) detail::push(channel(), job);
 }
 
 /// A post that is bound to fail would only send the error through the ready queue once more.
@@ -148,29 +119,20 @@ bool Operation::may_post() {
   return !awaits_guard_;
 }
 
-void Operation::call_unlocked(Function<void()> code) {
-  mutex_.unlock();
-  const absl::Cleanup relock = [this] { mutex_.lock(); };
-  code();
-}
-
 void Operation::handle_guard(const Completion& done, bool needs_all) {
-  std::unique_lock lock(mutex_);
   if (has_finished_) return;
   const ErrorCode code = done.error.code;
   if (needs_all && code == ErrorCode::peer_left) {
     ++outstanding_;
-    lock.unlock();
-    return take_step({.ready_at = done.ready_at}, [&] {
+    return take_step({}, [&] {
       handle_departure(done);
-      if (result_.ok()) call_unlocked([this] { post_guard(false); });  // The others still matter.
+      if (result_.ok()) post_guard(false);  // The others still matter.
     });
   }
   guards_end_ = done;
-  result_.ready_at = std::max(result_.ready_at, done.ready_at);
   // Members may leave once their part is done. One that leaves sooner fails a real send or receive.
   if (code != ErrorCode::peer_left && code != ErrorCode::cancelled) handle_failure(done);
-  conclude_if_due(std::move(lock));
+  finish_if_due();
 }
 
 void Operation::fail(ErrorCode code, Rank culprit, std::string_view cause) {
@@ -193,23 +155,25 @@ void Operation::handle_failure(const Completion& done) {
   channel().revoke(done.error.message);
 }
 
-void Operation::finish_if_due(std::unique_lock<std::mutex> lock) {
+void Operation::finish_if_due() {
   // What is outstanding may be waiting for the post that was left out, so this cannot wait for it.
   if (awaits_guard_ && result_.ok() && guards_end_ &&
       guards_end_->error.code != ErrorCode::cancelled)
     handle_failure(*guards_end_);
+  if (outstanding_ == 0 && result_.ok() && !std::exchange(has_handed_over_, true))
+    attempt([this] { hand_over(); });
   if (outstanding_ > 0) return;
-  if (result_.ok() && !std::exchange(has_handed_over_, true)) attempt([this] { hand_over(); });
-  const bool needs_verdict = awaits_guard_ && result_.ok();
+  const protocol::AllocationScope scope(true);  // Nothing is left that could report a shortage.
+  // Its part is done, so neither a later loss nor this node's closing should fail anyone.
   const bool is_guarded = !guards_end_;
-  has_finished_ = !needs_verdict || !is_guarded;
-  const bool has_finished = has_finished_;
-  const OperationId guard{guard_};
-  const bool must_cancel = is_guard_due_for_cancel();
-  lock.unlock();
-  if (must_cancel) channel().cancel(guard);
-  if (!has_finished) return;
+  if (is_guarded && std::exchange(cancelled_guard_, guard_) != guard_)
+    channel().cancel(OperationId{guard_});
+  if (is_guarded && awaits_guard_ && result_.ok()) return;
+  has_finished_ = true;
   if (setting_.shared_tags) end_turn();
+  reservation_ = {};
+  wind_up();
+  result_.ready_at = Clock::now();
   Callback callback = std::move(setting_.callback);
   callback(std::move(result_));
 }

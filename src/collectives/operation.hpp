@@ -1,11 +1,9 @@
 #pragma once
 
-#include <algorithm>
 #include <atomic>
 #include <cstddef>
 #include <initializer_list>
 #include <memory>
-#include <mutex>
 #include <new>
 #include <optional>
 #include <string>
@@ -15,6 +13,7 @@
 #include "collectives/registry.hpp"
 #include "landfall/job_stack.hpp"
 #include "node/inner_posts.hpp"
+#include "node/sum_threads.hpp"
 
 namespace landfall::collectives {
 
@@ -31,17 +30,13 @@ struct Setting {
   std::string name;  ///< For errors and status reports.
   std::int32_t priority = 0;
   Callback callback;
-  /// Its steps run on whichever thread completes their posts, which saves a wake-up for each. They
-  /// must then be short, and touch neither the program's code nor its memory. `begin` and
-  /// `hand_over` still may.
-  bool needs_no_worker = false;
-  /// The thread that waits for it in `block_on`, unless a step may run the program's code.
-  std::thread::id sleeper = callback.sleeper();
 };
 
-/// One rank's part in a collective: a series of sends and receives whose continuations run one at a
-/// time, in any order. It completes when none is left, so by then nothing borrows the user's
-/// buffer.
+/// One rank's part in a collective: a series of sends and receives whose continuations, its steps,
+/// run one at a time. It completes when none is left, so by then nothing borrows the user's buffer.
+///
+/// A step runs on whichever thread has ended the wait for it, usually the control thread. So it
+/// must be short, and must not wait for a page of the program's memory. Only `begin` may.
 class Operation : public std::enable_shared_from_this<Operation> {
  public:
   explicit Operation(Setting setting);
@@ -61,8 +56,10 @@ class Operation : public std::enable_shared_from_this<Operation> {
   [[nodiscard]] virtual bool needs_every_member() const { return false; }
   /// Runs as a step, once, when a member has left. That member may have done its part.
   virtual void handle_departure(const Completion& /*left*/) {}
-  /// Runs on a worker, as the last step of an operation that has not failed.
+  /// The last step of an operation that has not failed, but for any that it starts.
   virtual void hand_over() {}
+  /// Runs just before the callback is queued.
+  virtual void wind_up() {}
 
   // `next` runs only if its post succeeded, and no other is known to have failed.
 
@@ -98,9 +95,10 @@ class Operation : public std::enable_shared_from_this<Operation> {
   bool may_post();
   [[nodiscard]] const std::string& name() const { return setting_.name; }
 
-  /// Runs code, such as the program's, from within a step. Other steps may run meanwhile, even on
-  /// this thread, since a scheduler may run jobs while that code waits.
-  void call_unlocked(Function<void()> code);
+  /// Makes sure of a thread for `run_aside`, so that a step need not start one.
+  void reserve_a_thread();
+  /// Runs `job` on a thread that may take long over it, or on a worker if there can be none.
+  void run_aside(Job& job);
 
   /// Fails as a post would, for a fault that the operation found itself.
   void fail(ErrorCode code, Rank culprit, std::string_view cause);
@@ -123,37 +121,26 @@ class Operation : public std::enable_shared_from_this<Operation> {
       if (operation_) --operation_->outstanding_;
     }
     std::shared_ptr<Operation> redeem() { return std::move(operation_); }
-    [[nodiscard]] std::thread::id sleeper() const { return operation_->setting_.sleeper; }
 
    private:
     std::shared_ptr<Operation> operation_;
   };
 
-  /// The first step, of an operation that had to wait for its tags or that has nothing to post.
-  struct Resumption final : Job {
+  /// The first step. An operation that must wait for its tags leaves it with the registry.
+  struct Beginning final : Job {
     void run() noexcept override;
-    [[nodiscard]] std::thread::id sleeper() const override { return claim->sleeper(); }
     std::optional<Claim> claim;
   };
 
-  /// The last step of an operation whose others needed no worker.
-  struct Conclusion final : Job {
-    void run() noexcept override;
-    [[nodiscard]] std::thread::id sleeper() const override { return claim->sleeper(); }
-    std::optional<Claim> claim;
-  };
-
-  detail::Extras extras() { return {.alarm = &alarm_, .is_inner = setting_.needs_no_worker}; }
+  detail::Extras extras() { return {.alarm = &alarm_, .is_inner = true}; }
   Callback in_turn(Callback step);
   void run_due_steps();
 
   void take_step(const Completion& done, auto&& next) {
-    std::unique_lock lock(mutex_);
-    result_.ready_at = std::max(result_.ready_at, done.ready_at);
     if (!done.ok()) handle_failure(done);
     if (result_.ok()) attempt(next);
     --outstanding_;
-    conclude_if_due(std::move(lock));
+    finish_if_due();
   }
 
   /// Earlier posts may borrow the user's buffer, so a step cannot be left by an exception.
@@ -168,19 +155,15 @@ class Operation : public std::enable_shared_from_this<Operation> {
   void end_turn();
   void post_guard(bool needs_all);
   void handle_guard(const Completion& done, bool needs_all);
-  /// True once for each guard, which the caller must then cancel.
-  bool is_guard_due_for_cancel();
-  void conclude_if_due(std::unique_lock<std::mutex> lock);
-  void finish_if_due(std::unique_lock<std::mutex> lock);
+  void finish_if_due();
 
   Setting setting_;
   const TagBlock own_tags_;
   std::optional<Registry::Turn> turn_;
-  Resumption resumption_;
-  Conclusion conclusion_;
-  std::mutex mutex_;
-  // A progress thread must not wait for the mutex behind a thread that may be pre-empted. So it
-  // leaves its step here for the thread that is inside. The first entry is that of `begin`.
+  Beginning beginning_;
+  detail::SumThreads::Reservation reservation_;
+  // A progress thread must not wait for a lock behind a thread that may be pre-empted. So it leaves
+  // its step here for the thread that is inside. The first entry is that of `begin`.
   JobStack due_steps_;
   std::atomic<std::size_t> entries_ = 1;
   std::size_t outstanding_ = 0;
@@ -190,7 +173,6 @@ class Operation : public std::enable_shared_from_this<Operation> {
   std::uint64_t cancelled_guard_ = 0;
   std::optional<Completion> guards_end_;
   bool awaits_guard_ = false;  ///< Its posts do not tell how it ended, so the guard must.
-  bool has_begun_ = false;
   bool has_handed_over_ = false;
   bool has_finished_ = false;
 };

@@ -98,7 +98,9 @@ class Segment {
 class Pipeline final : public Exchange {
  public:
   Pipeline(Setting setting, std::shared_ptr<const Seat> seat, Request request)
-      : Exchange(std::move(setting), std::move(seat), std::move(request), false) {}
+      : Exchange(std::move(setting), std::move(seat), std::move(request), false) {
+    prepare_to_combine();
+  }
 
  private:
   /// Takes every `lane_count`th segment, one after the other.
@@ -202,12 +204,13 @@ class Pipeline final : public Exchange {
 
   void combine_and_proceed(Lane& lane) {
     lane.is_combining = true;
-    combine_then([this, &lane] { return combine_slice(lane); },
-                 [this, &lane] {
-                   lane.is_combining = false;
-                   take_next_step(lane);
-                   proceed(lane);
-                 });
+    work_then(
+        place_to_combine(), [this, &lane] { return combine_slice(lane); },
+        [this, &lane] {
+          lane.is_combining = false;
+          take_next_step(lane);
+          proceed(lane);
+        });
   }
 
   bool combine_slice(const Lane& lane) {

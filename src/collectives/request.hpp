@@ -42,6 +42,7 @@ struct Request {
     return kind == Kind::reduce_scatter || kind == Kind::all_gather;
   }
   [[nodiscard]] bool calls_the_program() const { return combines() && !combiner.is_built_in(); }
+  [[nodiscard]] bool needs_a_worker() const { return calls_the_program() && !combiner.at_once; }
 
   /// What is wrong with it, or nothing.
   [[nodiscard]] std::string fault(std::size_t members) const;

@@ -17,6 +17,7 @@ namespace {
 
 // journal/sums.md has the reasons for this design.
 constexpr std::size_t most_offered_bytes = 32 << 10;
+constexpr std::size_t offers_in_a_slice = 64;
 constexpr std::size_t segment_bytes = 128 << 10;
 constexpr std::size_t lane_count = 8;
 constexpr std::size_t most_children = 2;
@@ -44,6 +45,7 @@ class TreeMember : public Folding {
       : Folding(std::move(setting), std::move(request)) {
     result_.peer = owner;
     result_.tag = tag;
+    if (!is_offered_whole()) prepare_to_combine();
   }
 
   [[nodiscard]] bool is_offered_whole() const {
@@ -87,8 +89,10 @@ class TreeMember : public Folding {
       receive(place_.children[child], tags()[index_of(segment)], {lane.operands[1 + child]},
               [this, &lane, segment] {
                 if (--lane.missing > 0) return;
-                combine_then([this, &lane, segment] { return add_up(lane, values_of(segment)); },
-                             [this, &lane, segment] { pass_up(segment, lane.operands[0]); });
+                work_then(
+                    place_to_combine(),
+                    [this, &lane, segment] { return add_up(lane, values_of(segment)); },
+                    [this, &lane, segment] { pass_up(segment, lane.operands[0]); });
               });
     }
   }
@@ -130,17 +134,27 @@ class Owner final : public TreeMember {
       receive(ranks_[index], TagBlock::for_offers(result_.tag),
               {bytes_of(offers_[index]), offered_[index]}, [this, index] {
                 if (!agrees_with(ranks_[index], offers_[index].signature) || --missing_ > 0) return;
-                if (!is_offered_whole()) return build_tree();
-                combine_then([this] { return add_up_offers(); }, [] {});
+                is_offered_whole() ? add_up_offers_from(1) : build_tree();
               });
     }
   }
 
-  bool add_up_offers() {
-    if (!memory::read_guarded(request_.values, offered_[0])) return false;
-    for (std::size_t index = 1; index < ranks_.size(); ++index)
-      combine(offered_[0], offered_[index]);
-    return memory::write_guarded(request_.values, offered_[0]);
+  /// Thousands of contributors take several slices.
+  void add_up_offers_from(std::size_t first) {
+    const std::span<std::byte> tile = request_.values;
+    const std::size_t end = std::min(ranks_.size(), first + offers_in_a_slice);
+    const bool is_last = end == ranks_.size();
+    const auto add_up_slice = [this, tile, first, end, is_last] {
+      if (first == 1 && !memory::read_guarded(tile, offered_[0])) return false;
+      for (std::size_t index = first; index < end; ++index) combine(offered_[0], offered_[index]);
+      return !is_last || memory::write_guarded(tile, offered_[0]);
+    };
+    work_then(tile.empty() || detail::is_resident(channel(), tile)
+                  ? place_to_combine(ranks_.size() * tile.size())
+                  : place_to_combine(),
+              add_up_slice, [this, end, is_last] {
+                if (!is_last) add_up_offers_from(end);
+              });
   }
 
   /// In a chain each link carries the tile once, and each rank delays it by a segment. In a binary

@@ -10,6 +10,7 @@
 #include <limits>
 
 #include "memory/guarded.hpp"
+#include "net/hand_out.hpp"
 #include "net/progress_thread.hpp"
 
 namespace landfall::net {
@@ -365,12 +366,12 @@ void ControlLoop::run_after_end() {
   mailbox_.run_all();
   movers_.dispatch();
   engine_.messaging().finish_late_work();
-  if (!delivered_after_end_.empty()) queue_.push(std::move(delivered_after_end_));
+  if (!delivered_after_end_.empty()) hand_out(std::move(delivered_after_end_), queue_);
 }
 
 void ControlLoop::deliver(Batch batch) {
   if (ended_) return delivered_after_end_.append(std::move(batch));
-  queue_.push(std::move(batch));
+  hand_out(std::move(batch), queue_);
 }
 
 void ControlLoop::post(Operation& operation) {
@@ -380,7 +381,7 @@ void ControlLoop::post(Operation& operation) {
   const absl::Cleanup prompt = [may_need_core, now = operation.posted_at] {
     if (may_need_core) prompt_rescheduling(now);
   };
-  if (operation.is_inner || operation.at_once || is_own_thread())
+  if (operation.is_inner || operation.at_once || !operation.needs_a_worker || is_own_thread())
     hand_offs_->note_work_without_workers(operation.posted_at);
   if (operation.kind == Operation::Kind::send) {
     // The collectives and the store know whether they wait for a confirmation, and have said so.

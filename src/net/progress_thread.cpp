@@ -121,6 +121,7 @@ os::Thread start_spare_thread(Function<void()> body) {
   // Only the program's own threads may be bound by OpenMP, and a spare one is never pinned.
   std::vector<unsigned> cores =
       this_threads_first_cores.empty() ? os::rank_cores() : std::vector<unsigned>();
+  if (is_pinned) cores.assign(this_threads_first_cores.begin(), this_threads_first_cores.end());
   return os::Thread([cores = std::move(cores), body = std::move(body)]() mutable {
     block_signals();
     std::fesetenv(FE_DFL_ENV);  // The program may trap on its own arithmetic.

@@ -4,6 +4,8 @@
 
 #include "bootstrap/notes.hpp"
 #include "landfall/view.hpp"
+#include "net/hand_out.hpp"
+#include "net/progress_thread.hpp"
 #include "node/core.hpp"
 #include "node/exit_turn.hpp"
 #include "node/hold.hpp"
@@ -61,6 +63,21 @@ OperationId post_standing(const Channel& channel, protocol::Standing standing, b
   detail::address(*operation, channel.id(), Sources::any(), standing.tags.first, {});
   operation->account = std::make_shared<protocol::Standing>(std::move(standing));
   return post(core, std::move(operation), extras);
+}
+
+Job* job_to_end(std::shared_ptr<detail::SharedHold> hold, ChannelId channel, Callback callback,
+                Completion done, protocol::Untold untold) {
+  const std::thread::id sleeper = callback.sleeper();
+  auto tell = [hold = std::move(hold), channel, callback = std::move(callback),
+               done = std::move(done), untold = std::move(untold)]() mutable {
+    // First, as for a plain post: the callback itself may wait for a drain, or exit.
+    hold->await_end();
+    if (done.ok()) return callback(std::move(done));
+    if (calls_for_next_view(done.error.code)) bootstrap::leave_note(bootstrap::Note::lost_a_peer);
+    detail::tell_of_failure(std::move(untold), detail::LeftTo::the_end_as_a_send, channel,
+                            [&] { callback(std::move(done)); });
+  };
+  return Job::from(detail::Waking(sleeper, std::move(tell)));
 }
 
 }  // namespace
@@ -163,32 +180,37 @@ Callback begin_work(const Channel& channel, Callback callback, bool holds_drains
                              .channel = channel.id(),
                              .alarm = is_listener ? nullptr : alarm,
                              .awaited = awaited};
-  const std::thread::id sleeper = callback.sleeper();
   // The hold keeps the core.
-  auto end_work = [hold = Hold(core, terms), &loop = core->loop, id = channel.id(), awaited,
-                   newest_forwarder, callback = std::move(callback)](Completion done) mutable {
-    if (!callback) return hold.end(std::move(done.error));
-    if (awaited && !done.ok()) {
-      const protocol::AllocationScope scope(true);
-      // `close` may have reported a dropped one already, which only the hold knows.
-      awaited->is_dropped()
-          ? hold.end(done.error)
-          : awaited->keep(keep_as_a_send(loop.unheard_failures(), id, done.error));
+  auto end_work = [hold = std::make_shared<SharedHold>(core, terms), &core = *core,
+                   id = channel.id(), awaited, newest_forwarder,
+                   callback = std::move(callback)](Completion done) mutable {
+    if (!callback) {
+      hold->leave_unheard(std::move(done.error));
+      return hold->end();
     }
-    // First, as for a plain post: the callback itself may wait for a drain.
-    const bool is_forwarded =
-        !done.ok() && protocol::Forwarder::may_be_in(callback, newest_forwarder);
-    const bool is_cancelled = done.error.code == ErrorCode::cancelled;
-    hold.end(is_forwarded && !is_cancelled ? done.error : Error());
-    if (done.ok()) return callback(std::move(done));
-    if (calls_for_next_view(done.error.code)) bootstrap::leave_note(bootstrap::Note::lost_a_peer);
-    // A collective's failure can come with the success of its last step.
-    const bool may_be_kept = !awaited && !is_forwarded && !is_cancelled;
-    tell_of_failure(
-        may_be_kept ? untold_of(loop.unheard_failures(), done.error) : protocol::Untold(),
-        LeftTo::the_end_as_a_send, id, [&] { callback(std::move(done)); });
+    Job* job = nullptr;
+    net::abort_on_exception([&] {
+      protocol::Untold untold;
+      if (!done.ok()) {
+        const auto& unheard = core.loop.unheard_failures();
+        const bool is_cancelled = done.error.code == ErrorCode::cancelled;
+        if (awaited) {
+          // `close` may have reported a dropped one already, which only the hold knows.
+          awaited->is_dropped() ? hold->leave_unheard(done.error)
+                                : awaited->keep(keep_as_a_send(unheard, id, done.error));
+        } else if (!is_cancelled && protocol::Forwarder::may_be_in(callback, newest_forwarder)) {
+          hold->leave_unheard(done.error);
+        } else if (!is_cancelled) {
+          untold = untold_of(unheard, done.error);
+        }
+      }
+      job = job_to_end(hold, id, std::move(callback), std::move(done), std::move(untold));
+    });
+    // A drain's callback must be queued behind this one, but need not wait for it to start.
+    net::hand_out(Batch(job), *core.queue);
+    hold->end();
   };
-  return Waking(sleeper, std::move(end_work));
+  return Waking(any_sleeper(), std::move(end_work));
 }
 
 Function<void()> telling_of(const Channel& channel, const Error& failure, Function<void()> job) {
@@ -208,7 +230,14 @@ void push(const Channel& channel, Job& job) { push(channel, Batch(&job)); }
 
 void push(const Channel& channel, Batch jobs) {
   const std::shared_ptr<ReadyQueue> queue = Inside::core_of(channel)->queue;
-  queue->push(std::move(jobs));
+  net::hand_out(std::move(jobs), *queue);
+}
+
+SumThreads& sum_threads_of(const Channel& channel) { return Inside::core_of(channel)->sum_threads; }
+
+bool is_resident(const Channel& channel, std::span<const std::byte> bytes) {
+  const iovec memory{const_cast<std::byte*>(bytes.data()), bytes.size()};
+  return Inside::core_of(channel)->loop.is_resident({&memory, 1});
 }
 
 void run_inner(const Channel& channel, Function<void()> work, bool can_wait) {

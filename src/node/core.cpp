@@ -11,6 +11,7 @@
 #include "membership/join.hpp"
 #include "membership/storage.hpp"
 #include "memory/guarded.hpp"
+#include "net/hand_out.hpp"
 #include "net/progress_thread.hpp"
 #include "node/abort.hpp"
 #include "node/exit_check.hpp"
@@ -231,6 +232,7 @@ void Core::close() {
   // A ready queue that runs callbacks inside `push` gets here on the control thread.
   if (loop.is_own_thread()) return;
   std::call_once(joined_, [this] { thread_.join(); });
+  sum_threads.stop();
 }
 
 void Core::before_leaving(Function<void()> work) {
@@ -291,12 +293,13 @@ void Core::refuse(Callback callback, Completion result, ErrorCode code, std::str
   result.error = {code, std::move(message)};
   result.delivery = Delivery::not_delivered;
   result.ready_at = Clock::now();
-  queue->push(Batch(
-      Job::from([callback = std::move(callback), result = std::move(result),
-                 untold = std::move(untold), is_kept = awaited || is_forwarded, left_to]() mutable {
-        if (is_kept) untold = {};
-        tell_of_failure(std::move(untold), left_to, 0, [&] { callback(std::move(result)); });
-      })));
+  const std::thread::id sleeper = callback.sleeper();
+  auto tell = [callback = std::move(callback), result = std::move(result),
+               untold = std::move(untold), is_kept = awaited || is_forwarded, left_to]() mutable {
+    if (is_kept) untold = {};
+    tell_of_failure(std::move(untold), left_to, 0, [&] { callback(std::move(result)); });
+  };
+  net::hand_out(Batch(Job::from(Waking(sleeper, std::move(tell)))), *queue);
 }
 
 Draft Core::allocate(Operation::Kind kind, Callback& callback) {
@@ -347,6 +350,9 @@ void Core::command(Function<void(protocol::Engine&)> work) {
 OperationId Core::post(Draft operation) {
   const auto alive = shared_from_this();
   const OperationId id{operation->id};
+  // The end of a standing receive also destroys the program's handler.
+  operation->needs_a_worker = operation->kind == Operation::Kind::standing ||
+                              operation->callback.sleeper() == std::thread::id();
   if (!validate(operation)) return id;
   loop.post(*operation);
   std::ignore = operation.release();

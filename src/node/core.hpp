@@ -12,6 +12,7 @@
 #include "node/handler_gate.hpp"
 #include "node/observing/observers.hpp"
 #include "node/refusals.hpp"
+#include "node/sum_threads.hpp"
 #include "node/views/agent.hpp"
 #include "os/thread.hpp"
 
@@ -74,6 +75,7 @@ class Core : public std::enable_shared_from_this<Core> {
   std::shared_ptr<void> store_state;
   std::atomic<bool> has_checkpoints = false;
   const std::shared_ptr<HandlerGate> handler_gate = std::make_shared<HandlerGate>();
+  SumThreads sum_threads;
   ViewAgent views;
   net::ControlLoop loop;
   std::weak_ptr<void> handover;  ///< Of the copies of checkpoints.

@@ -15,6 +15,8 @@ class OtherWaits;
 /// A channel's posts, with what the collectives and the C interface need beyond what programs get.
 namespace landfall::detail {
 
+class SumThreads;
+
 struct Extras {
   /// Gets the operation's id before the callback can run, and so before it can free this place.
   std::uint64_t* id = nullptr;
@@ -55,14 +57,18 @@ void hurry(const Channel& channel, OperationId receive, std::int32_t priority);
 
 /// Holds drains until the callback returned is called, for work that borrows a buffer from now on.
 /// Until then it fails an `exit(0)`, even without `holds_drains`. With no callback, its failure is
-/// reported as a send's is, and `close` reports it early if `alarm` is set or null.
+/// reported as a send's is, and `close` reports it early if `alarm` is set or null. Any thread
+/// may call the result, which hands `callback` to the ready queue.
 Callback begin_work(const Channel& channel, Callback callback, bool holds_drains = true,
                     const std::atomic<bool>* alarm = nullptr);
 /// Wraps a job that reports `failure`. Until it starts, an exit treats that as a receive's.
 Function<void()> telling_of(const Channel& channel, const Error& failure, Function<void()> job);
-/// Hands a job to the node's workers, even if the program's queue object has been destroyed.
+/// As `net::hand_out`, even if the program's queue object has been destroyed.
 void push(const Channel& channel, Job& job);
 void push(const Channel& channel, Batch jobs);
+SumThreads& sum_threads_of(const Channel& channel);
+/// False if touching these bytes of the program's may wait for a page.
+bool is_resident(const Channel& channel, std::span<const std::byte> bytes);
 /// Runs `work` on the control thread, in order with this thread's posts. Once the node is closed,
 /// it runs inside the call. Work that `can_wait` is left until something else wakes that thread.
 void run_inner(const Channel& channel, Function<void()> work, bool can_wait = false);

@@ -84,10 +84,13 @@ void Node::inspect(Function<void(Snapshot)> callback) const {
       [callback = std::move(callback), in_turn = core_->inspections](Engine& engine) mutable {
         engine.messaging().inspections().ask([&engine, callback = std::move(callback),
                                               in_turn = std::move(in_turn)](auto snapshot) mutable {
-          Job* const job =
-              Job::from([callback = std::move(callback), snapshot = std::move(snapshot)]() mutable {
-                callback(copy_of(*snapshot));
-              });
+          const std::thread::id sleeper = callback.sleeper();
+          auto tell = [callback = std::move(callback), snapshot = std::move(snapshot)]() mutable {
+            callback(copy_of(*snapshot));
+          };
+          if (sleeper != std::thread::id())
+            return engine.ledger().add_job(detail::Waking(sleeper, std::move(tell)));
+          Job* const job = Job::from(std::move(tell));
           engine.ledger().add_job([in_turn, job] { in_turn->push(Batch(job)); });
         });
       });

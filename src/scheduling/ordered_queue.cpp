@@ -25,8 +25,14 @@ class OrderedQueue::Strand final : public Job,
     workers_->confine_workers(cores);
   }
 
+  [[nodiscard]] bool owes_callbacks_in_order() const noexcept override { return pushes_ != 0; }
+  [[nodiscard]] bool has_worker(std::thread::id thread) const noexcept override {
+    return runner_.load() == thread || workers_->has_worker(thread);
+  }
+
   void run() noexcept override {
     auto self = std::move(self_);
+    runner_.store(std::this_thread::get_id(), std::memory_order_relaxed);
     const std::size_t seen = pushes_.load();
     for (Batch jobs = waiting_.take(); !jobs.empty();) CallScope::run_part(this, jobs.pop());
     detail::hand_over_at(this);
@@ -42,6 +48,8 @@ class OrderedQueue::Strand final : public Job,
   std::shared_ptr<ReadyQueue> workers_;
   JobStack waiting_;
   std::atomic<std::size_t> pushes_{0};
+  /// The thread that ran it last, which is a worker even if the queue below does not say so.
+  std::atomic<std::thread::id> runner_;
   std::shared_ptr<Strand> self_;  // Queued callbacks still run after the adapter is destroyed.
 };
 
@@ -52,6 +60,14 @@ void OrderedQueue::push(Batch batch) noexcept {
 }
 
 std::size_t OrderedQueue::backlog() const noexcept { return strand_->backlog(); }
+
+bool OrderedQueue::owes_callbacks_in_order() const noexcept {
+  return strand_->owes_callbacks_in_order();
+}
+
+bool OrderedQueue::has_worker(std::thread::id thread) const noexcept {
+  return strand_->has_worker(thread);
+}
 
 void OrderedQueue::confine_workers(std::span<const unsigned> cores) {
   strand_->confine_workers(cores);

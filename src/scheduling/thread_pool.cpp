@@ -34,10 +34,12 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
  public:
   void start(unsigned count, WorkerClass worker_class) {
     slots_ = std::vector<scheduling::WorkerSlot>(std::max(count, 1U));
+    ids_ = std::vector<std::atomic<std::thread::id>>(slots_.size());
     const std::vector<unsigned> cores = os::rank_cores();
     try {
       for (scheduling::WorkerSlot& slot : slots_) {
         threads_.emplace_back([self = shared_from_this(), worker_class, cores, &slot] {
+          self->ids_[&slot - self->slots_.data()] = std::this_thread::get_id();
           os::confine_this_thread(cores);
           self->cores_.enrol();
           self->work(worker_class, slot);
@@ -76,9 +78,32 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   }
 
   void push(Batch batch) noexcept override {
-    pushed_.fetch_add(batch.size(), std::memory_order_relaxed);
-    incoming_.push(std::move(batch));
-    wake_one();
+    if (keeps_order()) callbacks_ += batch.size();
+    add(std::move(batch));
+  }
+
+  void submit(Function<void()> function) {
+    struct Task final : Job {
+      Task(Workers& pool, Function<void()> own) : workers(pool), function(std::move(own)) {}
+      void run() noexcept override {
+        if (function) function();
+        if (workers.keeps_order()) workers.has_run_a_task_ = true;
+        delete this;
+      }
+
+      Workers& workers;
+      Function<void()> function;
+    };
+    add(Batch(new Task(*this, std::move(function))));
+  }
+
+  [[nodiscard]] bool owes_callbacks_in_order() const noexcept override {
+    const std::uint64_t returned = returned_.load(std::memory_order_acquire);
+    return callbacks_ != returned;
+  }
+
+  [[nodiscard]] bool has_worker(std::thread::id thread) const noexcept override {
+    return std::ranges::any_of(ids_, [&](const auto& id) { return id.load() == thread; });
   }
 
   [[nodiscard]] std::size_t backlog() const noexcept override {
@@ -105,6 +130,14 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   }
 
  private:
+  [[nodiscard]] bool keeps_order() const { return slots_.size() == 1; }
+
+  void add(Batch batch) {
+    pushed_.fetch_add(batch.size(), std::memory_order_relaxed);
+    incoming_.push(std::move(batch));
+    wake_one();
+  }
+
   /// For a pool that exit() or one of its own jobs destroys. The other workers' jobs may use
   /// statics that are destroyed next, so they should end first. The wait is bounded, since they may
   /// be blocked on a lock that the calling job holds, on a job that will not run, or in exit()
@@ -129,6 +162,8 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
         // Each worker wakes the next, so a progress thread pays for one wake-up per batch.
         if (!line_.empty() || !incoming_.empty()) wake_one();
         job->run();
+        if (keeps_order() && !std::exchange(has_run_a_task_, false))
+          returned_.store(returned_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
       } else if (is_over_) {
         return wake_all();
       } else if (cooperates_) {
@@ -200,6 +235,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
 
   JobStack incoming_;
   std::atomic<std::uint64_t> pushed_{0};
+  std::atomic<std::uint64_t> callbacks_{0};  ///< Those that were pushed, if it keeps order.
   std::atomic<bool> stopping_{false};
   scheduling::IdleSlot idle_;  // One for all, so that a pre-empted sleeper delays no job.
   std::atomic<bool> cooperates_{false};
@@ -207,7 +243,9 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   alignas(64) std::mutex mutex_;
   std::atomic<bool> is_over_{false};
   std::size_t running_ = 0;
-  std::atomic<bool> are_all_busy_{false};  ///< Jobs that wait for a wake-up are no backlog.
+  std::atomic<std::uint64_t> returned_{0};  ///< Of `callbacks_`.
+  bool has_run_a_task_ = false;             ///< Only a lone worker uses it.
+  std::atomic<bool> are_all_busy_{false};   ///< Jobs that wait for a wake-up are no backlog.
   scheduling::JobLine line_;
   /// Under an open node: how many of the jobs that the destructor found have yet to end.
   std::optional<std::size_t> owed_;
@@ -217,6 +255,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   std::condition_variable worker_ended_;
   scheduling::WorkerCores cores_;
   std::vector<os::Thread> threads_;
+  std::vector<std::atomic<std::thread::id>> ids_;
 };
 
 ThreadPool::ThreadPool(unsigned workers, WorkerClass worker_class)
@@ -228,6 +267,18 @@ ThreadPool::~ThreadPool() { workers_->finish(); }
 
 void ThreadPool::push(Batch batch) noexcept {
   shared_state()->push(std::move(batch));  // A job may destroy this pool before the push ends.
+}
+
+void ThreadPool::submit(Function<void()> task) {
+  std::shared_ptr(workers_)->submit(std::move(task));  // As in `push`.
+}
+
+bool ThreadPool::owes_callbacks_in_order() const noexcept {
+  return workers_->owes_callbacks_in_order();
+}
+
+bool ThreadPool::has_worker(std::thread::id thread) const noexcept {
+  return workers_->has_worker(thread);
 }
 
 std::size_t ThreadPool::backlog() const noexcept { return workers_->backlog(); }

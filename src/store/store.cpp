@@ -82,8 +82,9 @@ void Store::publish(BlockKey key, ConstBuffer block, Callback released) const {
           result.ready_at = Clock::now();
           if (result.ok()) result.error = machine.end();
           if (!result.ok()) result.delivery = Delivery::not_delivered;
-          service.deliver([result, released = std::move(released)]() mutable { released(result); },
-                          result.error);
+          const std::thread::id sleeper = released.sleeper();
+          auto tell = [result, released = std::move(released)]() mutable { released(result); };
+          service.deliver(detail::Waking(sleeper, std::move(tell)), result.error);
         },
         nullptr);
     if (is_accepted)
@@ -97,12 +98,12 @@ void Store::withdraw(BlockKey key) const {
 
 GetId Store::get(Rank owner, BlockKey key, GetCallback callback, GetOptions options) const {
   if (!callback) return get_all({{owner, key}}, {}, options);
-  return get_all(
-      {{owner, key}},
-      [callback = std::move(callback)](Completion done, std::vector<Pinned> blocks) mutable {
-        callback(std::move(done), blocks.empty() ? Pinned() : std::move(blocks.front()));
-      },
-      options);
+  const std::thread::id sleeper = callback.sleeper();
+  auto take_one = [callback = std::move(callback)](Completion done,
+                                                   std::vector<Pinned> blocks) mutable {
+    callback(std::move(done), blocks.empty() ? Pinned() : std::move(blocks.front()));
+  };
+  return get_all({{owner, key}}, detail::Waking(sleeper, std::move(take_one)), options);
 }
 
 GetId Store::get_all(std::vector<BlockName> blocks, GetAllCallback callback,
@@ -132,9 +133,11 @@ void Store::cancel(GetId get) const {
 void Store::inspect(Function<void(StoreSnapshot)> callback) const {
   if (!callback) return;
   service_->post([&service = *service_, callback = std::move(callback)](Machine& machine) mutable {
-    service.deliver([snapshot = machine.snapshot(),
-                     callback = std::move(callback)]() mutable { callback(snapshot); },
-                    {});
+    const std::thread::id sleeper = callback.sleeper();
+    auto tell = [snapshot = machine.snapshot(), callback = std::move(callback)]() mutable {
+      callback(snapshot);
+    };
+    service.deliver(detail::Waking(sleeper, std::move(tell)), {});
   });
 }
 

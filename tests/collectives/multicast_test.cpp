@@ -1,6 +1,5 @@
 #include <sys/mman.h>
 
-#include "tests/collectives/gate.hpp"
 #include "tests/collectives/posts.hpp"
 #include "tests/support/scenario.hpp"
 
@@ -85,24 +84,6 @@ TEST(Multicast, SparesEveryLinkWithASmallTileToo) {
     // The root stands in for any relay that a busy host holds up. With no relays it would send 11.
     EXPECT_LT(bytes_sent, node.rank() == 0 ? 6 * tile_bytes : tile_bytes * 31 / 20);
   });
-}
-
-TEST(Multicast, NeedsNoWorkerAtARelayOnceItHasBegun) {
-  constexpr std::size_t size = 16 * mib;
-  Gate gate;
-  Nodes nodes(5, {}, 1, {{1, &gate}});
-  gate.shut();
-  const Transfer busy = receive_multicast(nodes[1].collectives(), 0, everyone, tag, size);
-  const Transfer sent = multicast(nodes[0].collectives(), everyone, tag, pattern(size));
-  ASSERT_TRUE(gate.comes_to_hold(2));
-  Gate::run(gate.take());
-  std::vector<Transfer> others;
-  for (Rank rank = 2; rank < 5; ++rank)
-    others.push_back(receive_multicast(nodes[rank].collectives(), 0, everyone, tag, size));
-  for (const Transfer& tile : others) EXPECT_TRUE(tile.holds(size));
-  Gate::run(gate.open());
-  EXPECT_TRUE(busy.holds(size));
-  EXPECT_THAT(sent.wait(), Succeeded());
 }
 
 TEST(Multicast, GoesAroundALateReceiverAndOnlyTheRootWaitsForIt) {

@@ -1,10 +1,11 @@
-// A scheduler may run a collective's steps late, in any order, or one inside another.
+// A scheduler may run a collective's jobs late, in any order, or one inside another.
 
 #include <sys/mman.h>
 
 #include <algorithm>
 #include <thread>
 
+#include "collectives/registry.hpp"
 #include "tests/collectives/gate.hpp"
 #include "tests/collectives/posts.hpp"
 #include "tests/support/scenario.hpp"
@@ -29,49 +30,48 @@ void run_newest_first(std::vector<Job*> jobs) {
   }
 }
 
-TEST(StepsOutOfOrder, RelayNoChunkThatFailedToArrive) {
+TEST(ARelayWithABadPage, PassesOnNoChunkThatFailedToArrive) {
   constexpr std::size_t size = 2 * mib;
-  Gate gate;
-  Nodes nodes(3, {}, 1, {{1, &gate}});
-  auto* const tile = static_cast<std::byte*>(
-      mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
-  const std::byte marker = pattern(size)[320 * kib] == std::byte{1} ? std::byte{2} : std::byte{1};
-  tile[320 * kib] = marker;
-  ASSERT_EQ(mprotect(tile + 320 * kib, 4 * kib, PROT_READ), 0);
-  gate.shut();
-  const Completions relay;
-  nodes[1].collectives().receive_multicast(0, everyone, tag, {tile, size}, relay);
-  const Transfer sent = multicast(nodes[0].collectives(), everyone, tag, pattern(size));
-  ASSERT_TRUE(gate.comes_to_hold(2));
-  // The relay fetches, but the step that would revoke the channel for its bad page is held back.
-  Gate::run(gate.take());
-  const Transfer fed = receive_multicast(nodes[2].collectives(), 0, everyone, tag, size);
-  EXPECT_TRUE(fed.holds(size));
-  EXPECT_NE(fed.buffer()[320 * kib], marker) << "the hole was relayed";
-  ASSERT_TRUE(gate.comes_to_hold(1));
-
-  run_newest_first(gate.open());
-  EXPECT_FALSE(relay.next().ok());
-  EXPECT_FALSE(sent.wait().ok());
-  munmap(tile, size);
+  Bytes original = pattern(size);
+  original[320 * kib] = std::byte{1};
+  // Whether the other receiver is done before the revocation is up to chance.
+  for (int round = 0; round < 20; ++round) {
+    Nodes nodes(3);
+    auto* const tile = static_cast<std::byte*>(
+        mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    tile[320 * kib] = std::byte{2};
+    ASSERT_EQ(mprotect(tile + 320 * kib, 4 * kib, PROT_READ), 0);
+    const Completions relay;
+    nodes[1].collectives().receive_multicast(0, everyone, tag, {tile, size}, relay);
+    const Transfer fed = receive_multicast(nodes[2].collectives(), 0, everyone, tag, size);
+    const Transfer sent = multicast(nodes[0].collectives(), everyone, tag, original);
+    EXPECT_TRUE(!fed.wait().ok() || fed.buffer() == original);
+    EXPECT_NE(fed.buffer()[320 * kib], std::byte{2}) << "the hole was relayed";
+    EXPECT_FALSE(relay.next().ok());
+    EXPECT_FALSE(sent.wait().ok());
+    munmap(tile, size);
+  }
 }
 
-TEST(StepsOutOfOrder, GiveAReplacementNothingThatItsPredecessorAskedFor) {
-  Gate gate;
-  Nodes nodes(2, {}, 1, {{0, &gate}});
-  gate.shut();
+TEST(LateSteps, GiveAReplacementNothingThatItsPredecessorAskedFor) {
+  Nodes nodes(2);
+  // The root's steps wait for its `begin`, and that waits for the tag while the test holds it.
+  const auto registry = collectives::Registry::of(nodes[0]);
+  collectives::Registry::Turn turn(std::numeric_limits<ChannelId>::max(), 1);
+  Job& unused = *Job::from({});
+  ASSERT_TRUE(registry->enter(turn, unused));
+  unused.run();
   const Transfer sent = multicast(nodes[0].collectives(), 1, 1, pattern(100));
   receive_multicast(nodes[1].collectives(), 0, 1, 1, 100);
-  ASSERT_TRUE(gate.comes_to_hold(1));
+  ASSERT_TRUE(eventually([&] { return inspect(nodes[0]).early_bytes > 0; }));
   nodes.destroy(1);
   nodes.replace(1);
-  const std::vector<Job*> late = gate.open();
   const Completions readmitted;
   nodes[0].readmit(1, readmitted);
   EXPECT_THAT(readmitted.next(), Succeeded());
 
   const Transfer another = receive_multicast(nodes[1].collectives(), 0, 1, 2, 100);
-  Gate::run(late);
+  registry->leave(turn)->run();
   EXPECT_THAT(another.wait(), FailedWith(ErrorCode::revoked));
   EXPECT_FALSE(sent.wait().ok());
 }
@@ -96,15 +96,19 @@ TEST(StepsOutOfOrder, KeepApartTheReductionsOfCollectivesThatAreMadeAgain) {
   }
 }
 
-TEST(AStepInsideAnother, RunsWhileTheCombiningFunctionWaits) {
+TEST(ACombiningFunction, IsNotEnteredAgainWhileItWaitsAndRunsOtherJobs) {
   Gate gate;
   Nodes nodes(2, {}, 1, {{0, &gate}});
   std::atomic<int> inside = 0;
   bool is_first = true;
+  const auto inspect_root = [&](auto then) { nodes[0].inspect(std::move(then)); };
   const auto add_and_help = [&](int lower, int higher) {
     EXPECT_EQ(++inside, 1) << "the function was entered twice at once";
     if (std::exchange(is_first, false)) {
-      EXPECT_TRUE(gate.comes_to_hold(1));
+      // Meanwhile the other lanes' slices arrive.
+      EXPECT_TRUE(eventually([&] {
+        return block_on<Snapshot>(inspect_root).peers[1].counters.messages_received > 4;
+      }));
       Gate::run(gate.open());
     }
     --inside;
@@ -114,14 +118,9 @@ TEST(AStepInsideAnother, RunsWhileTheCombiningFunctionWaits) {
   gate.shut();
   const Transfer root = allreduce(nodes[0].collectives(), ones, add_and_help);
   const Transfer child = allreduce(nodes[1].collectives(), ones, std::plus<int>());
-  while (is_first) {
-    ASSERT_TRUE(gate.comes_to_hold(1));
-    std::vector<Job*> jobs = gate.take();
-    Batch later;
-    for (Job* const job : std::span(jobs).subspan(1)) later.push(job);
-    gate.push(std::move(later));
-    jobs.front()->run();
-  }
+  ASSERT_TRUE(gate.comes_to_hold(1));
+  Gate::run(gate.take());
+  EXPECT_FALSE(is_first);
   EXPECT_THAT(result_of<int>(root), Each(2));
   EXPECT_THAT(result_of<int>(child), Each(2));
 }
@@ -180,20 +179,17 @@ TEST(BusyWorkers, FindAllThatACollectiveNeedsQueuedOnceCloseHasReturned) {
   }
 }
 
-/// Rank 1 receives a multicast and closes, while the root's next step waits for a worker.
+/// Rank 1 closes with or without the tile, while the root has no worker.
 Completion multicast_to_one_that_leaves(bool leaves_with_the_tile) {
   Gate gate;
   Nodes nodes(2, {}, 1, {{0, &gate}});
   gate.shut();
   const Transfer sent = multicast(nodes[0].collectives(), 1, tag, pattern(mib));
-  const Transfer received = receive_multicast(nodes[1].collectives(), 0, 1, tag, mib);
-  EXPECT_TRUE(gate.comes_to_hold(1));
   if (leaves_with_the_tile) {
-    Gate::run(gate.take());
-    EXPECT_TRUE(received.holds(mib));
+    EXPECT_TRUE(receive_multicast(nodes[1].collectives(), 0, 1, tag, mib).holds(mib));
   }
   nodes[1].close();
-  EXPECT_TRUE(gate.comes_to_hold(leaves_with_the_tile ? 3 : 2));  // The last is its guard's.
+  EXPECT_TRUE(gate.comes_to_hold(1));
   Gate::run(gate.open());
   return sent.wait();
 }
