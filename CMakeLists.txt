@@ -27,6 +27,9 @@ endif()
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
+include(cmake/Precompile.cmake)
+landfall_precompile(program_headers fmt::fmt)
+
 add_subdirectory(src)
 add_subdirectory(adapters)
 
@@ -45,11 +48,14 @@ if(LANDFALL_BUILD_TOOLS)
     add_subdirectory(bench/programs)
   endif()
   add_subdirectory(examples)
+  landfall_use_precompiled(program_headers landfall_bench landfall_chaos landfall_chaos_judge
+                           landfall_cli landfall_launch landfall_replay landfall_status)
 endif()
 
 if(LANDFALL_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)
+  landfall_use_precompiled(program_headers landfall_sim)
 endif()
 
 if(LANDFALL_INSTALL)

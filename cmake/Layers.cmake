@@ -1,3 +1,15 @@
+function(landfall_compile_as_library target)
+  target_include_directories(${target} PUBLIC ${PROJECT_SOURCE_DIR}/include .)
+  target_compile_definitions(${target} PRIVATE LANDFALL_IS_BEING_BUILT)
+  set_target_properties(${target} PROPERTIES
+    POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
+endfunction()
+
+landfall_precompile(library_headers fmt::fmt)
+if(TARGET library_headers)
+  landfall_compile_as_library(library_headers_object)
+endif()
+
 # One folder of src/, one target. The arguments name what the layer may use. It can name only layers
 # declared before it and include only those that it links, so includes point one way.
 function(landfall_layer name)
@@ -23,12 +35,14 @@ function(landfall_layer name)
     VERBATIM)
 
   add_library(landfall_${name} OBJECT ${files} ${checked})
-  target_include_directories(landfall_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include .)
-  target_compile_definitions(landfall_${name} PRIVATE LANDFALL_IS_BEING_BUILT)
+  landfall_compile_as_library(landfall_${name})
+  landfall_use_precompiled(library_headers landfall_${name})
   target_link_libraries(landfall_${name} PUBLIC ${ARGN})
-  set_target_properties(landfall_${name} PROPERTIES
-    LANDFALL_LAYERS "${name};${beneath}"
-    POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
+  set_target_properties(landfall_${name} PROPERTIES LANDFALL_LAYERS "${name};${beneath}")
+  if(TARGET library_headers)  # It holds two of our own headers, which GCC's lists then leave out.
+    set_source_files_properties(${files} PROPERTIES
+      OBJECT_DEPENDS ${precompiled_results}/library_headers.hpp.gch)
+  endif()
   target_link_libraries(landfall PRIVATE landfall_${name})
   set_property(GLOBAL APPEND PROPERTY LANDFALL_LAYER_TARGETS landfall_${name})
 endfunction()

@@ -1,6 +1,6 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
-include(precompiled/Precompile.cmake)
+landfall_precompile(common_headers GTest::gmock fmt::fmt)
 
 # Builds the folder's *.cpp into one test program, whose tests get the folder's name as a label.
 # Suites named Heavy* need minutes or many cores. They get the label `heavy`, and run alone.
@@ -12,7 +12,7 @@ function(landfall_test_suite)
   target_include_directories(${name}_tests PRIVATE
     ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tools)
   target_link_libraries(${name}_tests PRIVATE landfall GTest::gmock_main fmt::fmt ${ARGN})
-  landfall_use_common_headers(${name}_tests)
+  landfall_use_precompiled(common_headers ${name}_tests)
   gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
                        TEST_FILTER -Heavy*:Serial* PROPERTIES LABELS ${name} TIMEOUT 600)
   gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
