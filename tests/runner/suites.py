@@ -18,7 +18,7 @@ CORES_OF_A_SERIAL_TEST = 8
 KNOWN_PROPERTIES = {
     *("LABELS", "ENVIRONMENT", "WORKING_DIRECTORY", "TIMEOUT", "PROCESSORS", "RUN_SERIAL"),
     *("PASS_REGULAR_EXPRESSION", "FAIL_REGULAR_EXPRESSION", "SKIP_REGULAR_EXPRESSION"),
-    *("SKIP_RETURN_CODE", "DISABLED"),
+    *("SKIP_RETURN_CODE", "DISABLED", "ENVIRONMENT_MODIFICATION"),
 }
 
 
@@ -68,6 +68,8 @@ def as_job(preset: str, test: dict[str, Any], sizes: Sizes, wrapper: list[str]) 
     else:
         cores = max(cores, weight)
     command = test.get("command", ["sh", "-c", "echo Its program is not built.; exit 1"])
+    for change in reversed(properties.get("ENVIRONMENT_MODIFICATION", [])):
+        command = ["cmake", "-E", "env", "--modify", change, "--", *command]
     return Job(
         step=preset,
         name=name,
