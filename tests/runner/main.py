@@ -12,7 +12,7 @@ from pathlib import Path
 
 from .fault_scripts import choose, fault_jobs
 from .jobs import Job
-from .pool import OwnCores, SharedCores, least_seconds, run_all
+from .pool import OwnCores, SharedCores, fitted, least_seconds, run_all
 from .report import Report
 from .shaking import build_delays, shaken
 from .sizes import Sizes
@@ -34,7 +34,8 @@ def parse() -> argparse.Namespace:
     add("words", nargs="*", metavar="STEP")
     for short, long in SELECTORS.items():
         add(short, long, dest=short, action="append", metavar="REGEX", help="as for ctest")
-    add("--source", action="append", default=[], help="limits tidy to this file")
+    add("--within", type=float, metavar="SECONDS", help="leave out the tests that cost the most")
+    add("--always", default="^$", metavar="REGEX", help="tests that --within must keep")
     add("--prefix", type=Path, help="an installed Landfall for the fault scripts")
     add("--heavy", action="store_true", help="include the heavy fault scripts")
     add("--repeat", type=int, metavar="N", help="runs of each test")
@@ -66,7 +67,7 @@ def chosen_jobs(options: argparse.Namespace, work: Path) -> list[Job]:
         elif step == "faults":
             found = fault_jobs(choose(scripts, options.heavy), options.prefix, sizes, work)
         elif step == "tidy":
-            found = tidy_jobs(options.source)
+            found = tidy_jobs()
         elif step in others:
             found = [others[step]]
         else:
@@ -85,6 +86,10 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as work:
         os.chmod(work, 0o755)  # Some tests become other users.
         jobs = chosen_jobs(options, Path(work))
+        if options.within:
+            kept = fitted(jobs, pool, options.within, options.always)
+            print(f"To end in about {options.within:.0f} s, {len(kept)} of {len(jobs)} tests run")
+            jobs = kept
         if options.list:
             for job in jobs:
                 print(pool.needed_by(job), job.seconds, job, sep="\t")

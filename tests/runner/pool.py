@@ -2,6 +2,7 @@
 
 import os
 import queue
+import re
 import threading
 from collections.abc import Callable
 
@@ -36,6 +37,17 @@ class SharedCores(OwnCores):
 def least_seconds(jobs: list[Job], pool: OwnCores) -> float:
     """How long the jobs would take if no core were ever idle."""
     return sum(job.seconds * pool.needed_by(job) for job in jobs) / len(pool.seats)
+
+
+def fitted(jobs: list[Job], pool: OwnCores, seconds: float, always: str) -> list[Job]:
+    """The jobs whose names match `always`, and as many others as fit into the time."""
+    kept = [job for job in jobs if re.search(always, str(job))]
+    others = [job for job in jobs if not re.search(always, str(job)) and job.seconds <= seconds]
+    left = seconds - least_seconds(kept, pool)
+    for job in sorted(others, key=lambda job: least_seconds([job], pool)):
+        if (left := left - least_seconds([job], pool)) >= 0:
+            kept.append(job)
+    return kept
 
 
 def in_starting_order(jobs: list[Job], pool: OwnCores) -> list[Job]:

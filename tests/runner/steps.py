@@ -15,7 +15,7 @@ def listed_steps() -> dict[str, Job]:
     }
 
 
-def tidy_jobs(sources: list[str]) -> list[Job]:
+def tidy_jobs() -> list[Job]:
     tidy = str(ROOT / "scripts/tidy")
-    sources = subprocess.check_output([tidy, "--list", *sources], text=True).splitlines()
+    sources = subprocess.check_output([tidy, "--list"], text=True).splitlines()
     return [Job("tidy", source, [tidy, source], cores=1, seconds=5) for source in sources]
