@@ -7,7 +7,7 @@ import sys
 from functools import partial
 from pathlib import Path
 
-from .jobs import ROOT, Job, Verdict
+from .jobs import HERE, ROOT, Job, Verdict
 from .sizes import Sizes
 
 CORES_OF_A_BUSY_SCRIPT = 4
@@ -17,8 +17,10 @@ class Script:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.name = f"{path.parent.name}/{path.stem}"
+        text = path.read_text()
         marks = r"^# (Known issue|Rare|Heavy|Busy): (.*)"
-        self.marks: dict[str, str] = dict(re.findall(marks, path.read_text(), re.MULTILINE))
+        self.marks: dict[str, str] = dict(re.findall(marks, text, re.MULTILINE))
+        self.chooses_cores = bool(re.search("taskset|sched_[gs]etaffinity|[_-](cores|CORES)", text))
 
 
 def judge(marks: dict[str, str], code: int, output: str) -> Verdict:
@@ -60,14 +62,20 @@ def fault_jobs(scripts: list[Script], prefix: Path | None, sizes: Sizes, work: P
     def as_job(script: Script) -> Job:
         cores, seconds = sizes.of("faults", script.name)
         weight = CORES_OF_A_BUSY_SCRIPT if "Busy" in script.marks else 1
+        cores = max(cores, CORES_OF_A_BUSY_SCRIPT if script.chooses_cores else weight)
+        environment = {"PROGRAMS": os.environ.get("PROGRAMS", str(work)), "KEEP_WORK": "1"}
+        if cores < CORES_OF_A_BUSY_SCRIPT:
+            # A rank would otherwise have only one mover. Fewer cores must not mean an easier test.
+            environment["LANDFALL_PROGRESS_THREADS"] = str(CORES_OF_A_BUSY_SCRIPT)
         return Job(
             step="faults",
             name=script.name,
             command=[str(script.path), str(prefix)],
-            cores=max(cores, weight),
+            cores=cores,
             seconds=seconds,
             judge=partial(judge, script.marks),
-            environment={"PROGRAMS": os.environ.get("PROGRAMS", str(work)), "KEEP_WORK": "1"},
+            wrapper=[str(HERE / "isolate")],
+            environment=environment,
             crowded_weight=weight,
         )
 

@@ -72,7 +72,7 @@ def execute(job: Job, cores: list[int], scratch: Path) -> Outcome:
             ["setpriv", "--pdeathsig", "KILL"]
             + ["taskset", "-c", ",".join(map(str, cores)), *job.wrapper]
             # A shell has its background jobs ignore these, and some tests send them.
-            + ["env", "--default-signal=INT,QUIT", f"TMPDIR={scratch}"]
+            + ["env", "--default-signal=INT,QUIT", f"TMPDIR={scratch}", f"TEST_CORES={len(cores)}"]
             + [f"{name}={value}" for name, value in job.environment.items()]
             + job.command,
             cwd=job.folder,

@@ -15,7 +15,7 @@ from .jobs import Job
 from .pool import OwnCores, SharedCores, fitted, least_seconds, run_all
 from .report import Report
 from .shaking import build_delays, shaken
-from .sizes import Sizes
+from .sizes import Sizes, record
 from .steps import listed_steps, tidy_jobs
 from .suites import suite_jobs
 
@@ -44,6 +44,7 @@ def parse() -> argparse.Namespace:
     add("--crowded", action="store_true", help="let the tests share all cores")
     add("--at-once", type=int, default=0, metavar="N", help="the same, with so many tests at once")
     add("--list", action="store_true", help="print the cores and seconds of each, and run none")
+    add("--record", type=Path, metavar="RESULTS", help="enter a results.tsv in sizes.tsv")
     add("-V", "--verbose", action="store_true", help="show the output of every test")
     return parser.parse_intermixed_args()
 
@@ -82,6 +83,9 @@ def chosen_jobs(options: argparse.Namespace, work: Path) -> list[Job]:
 
 def main() -> int:
     options = parse()
+    if options.record:
+        record(options.record)
+        return 0
     pool = SharedCores(options.at_once) if options.crowded or options.at_once else OwnCores()
     with tempfile.TemporaryDirectory() as work:
         os.chmod(work, 0o755)  # Some tests become other users.

@@ -61,8 +61,14 @@ def as_job(preset: str, test: dict[str, Any], sizes: Sizes, wrapper: list[str]) 
     labels = set(properties.get("LABELS", []))
     cores, seconds = sizes.of(preset, name)
     weight = properties.get("PROCESSORS", 1)
+    environment = dict(each.split("=", 1) for each in properties.get("ENVIRONMENT", []))
+    is_about_cores = "adapters" in labels or re.search("[Cc]ore", name)
+    if is_about_cores or properties.get("RUN_SERIAL"):
+        environment["TEST_CORES"] = ""  # See tests/support/usual_threads.hpp.
     if labels & UNTIMED_LABELS:
         cores = 1
+    elif is_about_cores:
+        cores = max(cores, 4)  # With fewer, these would skip some of their checks.
     if properties.get("RUN_SERIAL"):
         cores, weight = ALL_CORES if "heavy" in labels else CORES_OF_A_SERIAL_TEST, ALL_CORES
     else:
@@ -79,7 +85,7 @@ def as_job(preset: str, test: dict[str, Any], sizes: Sizes, wrapper: list[str]) 
         seconds=seconds,
         judge=partial(judge, properties),
         folder=Path(properties["WORKING_DIRECTORY"]),
-        environment=dict(each.split("=", 1) for each in properties.get("ENVIRONMENT", [])),
+        environment=environment,
         timeout=properties.get("TIMEOUT", 1500),
         crowded_weight=weight,
     )

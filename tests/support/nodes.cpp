@@ -4,6 +4,7 @@
 
 #include "launch/launch_log.hpp"
 #include "tests/support/inbox.hpp"
+#include "tests/support/usual_threads.hpp"
 
 namespace landfall::test {
 
@@ -47,6 +48,7 @@ void Nodes::join(Rank rank) {
   options.join_timeout = patience;
   options.restarted = true;  // It changes nothing until the job has started.
   if (configure_) configure_(options);
+  keep_usual_threads(options);
   ReadyQueue& queue = queues_.contains(rank) ? *queues_.at(rank) : *pools_[rank];
   nodes_[rank].emplace(Node::join(options, queue));
 }

@@ -9,6 +9,8 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "tests/support/usual_threads.hpp"
+
 namespace landfall::test {
 namespace {
 
@@ -102,6 +104,7 @@ void Scenario::start_unjoined(const std::function<void(const Options&, ReadyQueu
     ThreadPool pool(cast_.workers, WorkerClass::normal);
     Options options = Options::from_environment();
     if (cast_.configure) cast_.configure(options);
+    keep_usual_threads(options);
     body(options, pool);
   } catch (const std::exception& error) {
     ADD_FAILURE() << error.what();
