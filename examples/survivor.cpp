@@ -35,8 +35,14 @@ void work(const View& view, Checkpoints& checkpoints) {
 
   std::array<std::uint64_t, 1> sum{};
   for (std::uint64_t step = restored.step; step < steps; ++step) {
-    if (step % 50 == 0)
-      block_on_success([&](auto done) { checkpoints.save(step, blocks, std::move(done)); });
+    if (step % 50 == 0) {
+      const Error error =
+          block_on([&](auto done) { checkpoints.save(step, blocks, std::move(done)); }).error;
+      if (error && error.code != ErrorCode::save_skipped)
+        throw Exception(error.code, error.message);
+      if (error)
+        std::cerr << "survivor: step " << step << " is not saved: " << error.message << '\n';
+    }
     sum = {};
     for (const auto& [part, value] : values) sum[0] += value;
     block_on_success(
@@ -54,17 +60,22 @@ int main() try {
   ThreadPool pool;
   const Node node = Node::join(Options::from_environment(), pool);
   Checkpoints checkpoints(node);
-  for (int tries = 0;;) {
+  // Ten tries outlast a minute's outage of the network or the keeper.
+  for (int outages = 0, setbacks = 0;;) {
     const auto [error, view] =
         block_on<NextView>([&](auto then) { node.next_view(std::move(then)); });
-    if (error.code == ErrorCode::no_keeper && tries-- > 0) continue;
+    if (error.code == ErrorCode::no_keeper && ++outages <= 10) continue;
     if (error) throw Exception(error.code, error.message);
-    tries = 10;  // They outlast a minute's outage of the network or the keeper.
+    outages = 0;
     try {
       work(view, checkpoints);
       return 0;
     } catch (const Exception& failure) {
-      if (!calls_for_next_view(failure.code()) && failure.code() != ErrorCode::no_keeper) throw;
+      if (failure.code() == ErrorCode::try_again && ++setbacks <= 10) {
+        std::this_thread::sleep_for(std::chrono::seconds(1));
+      } else if (!calls_for_next_view(failure.code()) && failure.code() != ErrorCode::no_keeper) {
+        throw;
+      }
     }
   }
 } catch (const std::exception& failure) {

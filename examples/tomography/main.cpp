@@ -7,6 +7,7 @@
 #include <cmath>
 #include <csignal>
 #include <iostream>
+#include <thread>
 
 #include "landfall/adapters/onetbb.hpp"
 #include "landfall/landfall.hpp"
@@ -82,9 +83,14 @@ void attempt(const Settings& settings, const landfall::Node& node, const landfal
     solver.iterate(view.collectives(), state);
     die_if_asked(settings, node, state);
     if (state.iteration % checkpoint_every != 0) continue;
-    block_on_success(
-        [&](auto done) { checkpoints.save(state.iteration, blocks, std::move(done)); });
-    if (place == 0) say(fmt::format("saved iteration {}", state.iteration));
+    const landfall::Error error = landfall::block_on([&](auto done) {
+                                    checkpoints.save(state.iteration, blocks, std::move(done));
+                                  }).error;
+    if (error && error.code != landfall::ErrorCode::save_skipped)
+      throw landfall::Exception(error.code, error.message);
+    if (place != 0) continue;
+    say(error ? fmt::format("iteration {} is not saved: {}", state.iteration, error.message)
+              : fmt::format("saved iteration {}", state.iteration));
   }
 
   const auto meet = [&] {
@@ -100,18 +106,22 @@ void invert(const Settings& settings) {
   landfall::onetbb::ArenaQueue queue(arena);
   const auto node = landfall::Node::join(landfall::Options::from_environment(), queue);
   landfall::Checkpoints checkpoints(node, {settings.folder, "tomography"});
-  for (int tries = 0;;) {
+  // Ten tries outlast a minute's outage of the network or the keeper.
+  for (int outages = 0, setbacks = 0;;) {
     const auto [error, view] =
         landfall::block_on<landfall::NextView>([&](auto then) { node.next_view(std::move(then)); });
-    if (error.code == landfall::ErrorCode::no_keeper && tries-- > 0) continue;
+    if (error.code == landfall::ErrorCode::no_keeper && ++outages <= 10) continue;
     if (error) throw landfall::Exception(error.code, error.message);
-    tries = 10;  // They outlast a minute's outage of the network or the keeper.
+    outages = 0;
     try {
       return attempt(settings, node, view, checkpoints, arena);
     } catch (const landfall::Exception& failure) {
-      if (!landfall::calls_for_next_view(failure.code()) &&
-          failure.code() != landfall::ErrorCode::no_keeper)
+      const landfall::ErrorCode code = failure.code();
+      if (code == landfall::ErrorCode::try_again && ++setbacks <= 10) {
+        std::this_thread::sleep_for(std::chrono::seconds(1));
+      } else if (!landfall::calls_for_next_view(code) && code != landfall::ErrorCode::no_keeper) {
         throw;
+      }
       say(fmt::format("interrupted: {}", failure.what()));
     }
   }

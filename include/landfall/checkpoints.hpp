@@ -50,8 +50,8 @@ struct CheckpointOptions {
   /// the first to save goes on saving. Empty: each part is kept in the memory of two hosts, and
   /// lasts as long as the job.
   std::string folder{};
-  /// Says what the job computes. A checkpoint that was saved with another subject is refused.
-  /// Empty: the base name of the program that the lowest rank runs.
+  /// Says what the job computes, and on which input. A folder needs one, since a checkpoint that
+  /// was saved with another subject is refused.
   std::string subject{};
 };
 
@@ -61,12 +61,25 @@ struct CheckpointOptions {
 /// members call `restore` first, and then make the same further calls in the same order. No call
 /// blocks, and no worker copies or writes a block.
 ///
-/// `bad_checkpoint` and `invalid_argument` reach all members alike. After any other error, ask for
-/// the next view.
+/// These errors reach all members alike, and the view goes on. After any other, ask for the next.
+///
+/// - `save_skipped`, from `save`: a disk, the memory or the keeper has failed it. Nothing is lost,
+/// so
+///   go on and save later.
+/// - `try_again`, from `restore` or `finish`: a disk or the memory has failed it, which says
+/// nothing
+///   about the checkpoint. Call again, and do not start from the beginning. `no_keeper` is the same
+///   for a keeper that is down.
+/// - `bad_checkpoint`: it is proved lost or damaged, or the folder is another job's. End the job,
+///   unless the checkpoint was in memory: then the work may start from its beginning.
+/// - `invalid_argument`: the calls are wrong.
+///
+/// Once `restore` has failed, `save` and `finish` fail with the same code and change nothing, until
+/// a `restore` succeeds. Only a checkpoint that is proved lost from memory may be saved over.
 class LANDFALL_API Checkpoints {
  public:
   /// No message is sent. It will use the last two of each view's channels. Throws `Exception` if
-  /// the node has another, or has used one.
+  /// the node has another or has used one, or if a folder has no subject.
   explicit Checkpoints(const Channel& node, const CheckpointOptions& options = {});
   Checkpoints(Checkpoints&& other) noexcept;
   Checkpoints& operator=(Checkpoints&&) = delete;

@@ -563,12 +563,18 @@ LANDFALL_API void landfall_unpin(landfall_pinned* block);
 
 // Checkpoints -----------------------------------------------------------------------------------
 
+// After `landfall_save_skipped`, go on and save later. After `landfall_try_again` or
+// `landfall_no_keeper`, repeat the restore or the finish: the checkpoint may be sound, so do not
+// start from the beginning. `landfall_bad_checkpoint` means that it is proved lost or damaged, or
+// that the folder is another job's. Once a restore has failed, saving and finishing fail with the
+// same code until one succeeds, unless the checkpoint is proved lost from memory.
+
 typedef uint32_t landfall_part;
 
 typedef struct landfall_checkpoint_options {
   size_t struct_size;
   const char* folder;   ///< Null: each part is kept in the memory of two hosts.
-  const char* subject;  ///< Null: the base name of the lowest rank's program.
+  const char* subject;  ///< What the job computes, and on which input. A folder needs one.
 } landfall_checkpoint_options;
 
 typedef struct landfall_saved_block {

@@ -1,10 +1,13 @@
 #include "checkpoint/files.hpp"
 
+#include <dirent.h>
 #include <fcntl.h>
+#include <sys/param.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdio>
+#include <deque>
 
 #include "os/descriptor.hpp"
 
@@ -16,16 +19,21 @@ namespace fs = std::filesystem;
 /// Between two, the work finds out whether it has been abandoned.
 constexpr std::size_t piece_bytes = 1 << 20;
 
+/// Some mounts ignore `fsync`, and upload a file only when it is closed.
+void close_written(os::Descriptor file, const fs::path& path) {
+  if (::close(file.release()) != 0) fail_to("write", path);
+}
+
 }  // namespace
 
 void fail_to(std::string_view verb, const fs::path& path, int number) {
-  fail(ErrorCode::bad_checkpoint, "cannot {} {}: {}", verb, path.string(),
+  fail(ErrorCode::try_again, "cannot {} {}: {}", verb, path.string(),
        std::generic_category().message(number));
 }
 
 void write_file(const fs::path& path, ImageSource image, Errand& errand) {
   errand.reach(path);
-  const os::Descriptor file(
+  os::Descriptor file(
       TEMP_FAILURE_RETRY(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666)));
   if (!file) fail_to("write", path);
   std::vector<std::byte> buffer(std::min(piece_bytes, image.left()));
@@ -42,19 +50,26 @@ void write_file(const fs::path& path, ImageSource image, Errand& errand) {
     }
   }
   if (TEMP_FAILURE_RETRY(::fsync(file.get())) != 0) fail_to("write", path);
+  close_written(std::move(file), path);
 }
 
 void make_empty_file(const fs::path& path) {
-  const os::Descriptor file(
+  os::Descriptor file(
       TEMP_FAILURE_RETRY(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666)));
   if (!file && errno != EEXIST) fail_to("make", path);
+  if (file) close_written(std::move(file), path);
 }
 
 Pinned read_file(const fs::path& path, Errand& errand, std::size_t most_bytes) {
   errand.reach(path);
   const os::Descriptor file(TEMP_FAILURE_RETRY(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
+  if (const int number = errno; !file) {
+    if (number != ENOENT || !is_there(path.parent_path())) fail_to("read", path, number);
+    fail(ErrorCode::bad_checkpoint, "cannot read {}: {}", path.string(),
+         std::generic_category().message(number));
+  }
   struct stat status {};
-  if (!file || ::fstat(file.get(), &status) != 0) fail_to("read", path);
+  if (::fstat(file.get(), &status) != 0) fail_to("read", path);
   return fill_memory(std::min<std::size_t>(status.st_size, most_bytes),
                      [&](std::span<std::byte> rest) {
                        for (; !rest.empty(); errand.reach(path)) {
@@ -77,11 +92,66 @@ fs::path lasting_path(const fs::path& path) {
   return fmt::format("/proc/self/fd/{}", folder) / path;
 }
 
-bool is_there(const fs::path& path) {
+void refresh_names(const fs::path& path, fs::path from) {
+  std::deque<fs::path> names(path.begin(), path.end());
+  for (int links_left = MAXSYMLINKS; !names.empty();) {
+    const fs::path next = from / names.front();
+    names.pop_front();
+    std::error_code is_no_link;
+    const fs::path target = fs::read_symlink(next, is_no_link);
+    // A link of /proc leads to an open folder, whatever that is called by now.
+    if (!is_no_link && from != "/proc" && !from.string().starts_with("/proc/")) {
+      if (links_left-- == 0) return;
+      names.insert(names.begin(), target.begin(), target.end());
+      continue;
+    }
+    // A client forgets a folder's names when it sees that the folder has changed. Unlike `open`,
+    // this needs no right to read it. Whoever uses the path next reports any error.
+    struct statx status {};
+    ::statx(AT_FDCWD, next.c_str(), AT_STATX_FORCE_SYNC, STATX_MTIME | STATX_CTIME, &status);
+    from = next;
+  }
+}
+
+std::optional<std::vector<std::string>> names_in(const fs::path& path) {
+  const int descriptor = ::openat(AT_FDCWD, path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0 && (errno == ENOENT || errno == ESTALE)) return std::nullopt;
+  os::Descriptor opened(descriptor);
+  if (!opened) fail_to("read", path);
+  // NFSv3 would keep its last listing after a change within the same tick of the server's clock.
+  ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+  const std::unique_ptr<DIR, int (*)(DIR*)> folder(::fdopendir(descriptor), ::closedir);
+  if (!folder) fail_to("read", path);
+  std::ignore = opened.release();
+  std::vector<std::string> names;
+  for (;;) {
+    errno = 0;
+    const dirent* const entry = ::readdir(folder.get());
+    if (entry == nullptr && errno != 0) fail_to("read", path);
+    if (entry == nullptr) return names;
+    names.emplace_back(entry->d_name);
+  }
+}
+
+bool is_there(const fs::path& path) { return size_of(path).has_value(); }
+
+std::optional<std::uint64_t> size_of(const fs::path& path) {
   // Unlike `stat`, opening makes an NFS client ask its server.
   const os::Descriptor file(TEMP_FAILURE_RETRY(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
-  if (!file && errno != ENOENT && errno != ENOTDIR && errno != ESTALE) fail_to("read", path);
-  return static_cast<bool>(file);
+  struct stat status {};
+  if (file && ::fstat(file.get(), &status) == 0) return status.st_size;
+  if (errno != ENOENT && errno != ENOTDIR && errno != ESTALE) fail_to("read", path);
+  return std::nullopt;
+}
+
+bool is_this_users(const fs::path& path) {
+  struct stat status {};
+  return ::lstat(path.c_str(), &status) == 0 && status.st_uid == ::geteuid();
+}
+
+bool is_private(const fs::path& path) {
+  return ::faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0 && errno == EACCES &&
+         !is_this_users(path);
 }
 
 bool move_if_there(const fs::path& from, const fs::path& to) {

@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 constexpr PartId seal_part = UINT32_MAX;
 
 // In layout 1, all of a nonce was random.
-constexpr std::uint64_t layout_version = 2;
+constexpr std::uint64_t layout_version = 3;
 constexpr unsigned random_bits = 40;
 
 std::optional<Entry> entry_named(const std::string& name) {
@@ -26,6 +26,17 @@ std::optional<Entry> entry_named(const std::string& name) {
   const int fields =
       std::sscanf(name.c_str(), "checkpoint-%18" SCNu64 "-%16" SCNx64, &entry.number, &entry.nonce);
   return fields == 2 && entry.name() == name ? std::optional(entry) : std::nullopt;
+}
+
+std::optional<Start> start_named(const std::string& name) {
+  Start start = 0;
+  const int fields = std::sscanf(name.c_str(), "checkpoint-start-%16" SCNx64, &start);
+  return fields == 1 && name_of_start(start) == name ? std::optional(start) : std::nullopt;
+}
+
+std::uint64_t layout_of(const Entry& entry) {
+  const std::uint64_t version = entry.nonce >> random_bits;
+  return version >= 2 && version <= layout_version ? version : 1;
 }
 
 void make_folders(const fs::path& path) {
@@ -38,7 +49,9 @@ void make_folders(const fs::path& path) {
 
 std::string Entry::name() const { return fmt::format("checkpoint-{}-{:016x}", number, nonce); }
 
-bool has_layout_1(const Entry& entry) { return entry.nonce >> random_bits != layout_version; }
+bool has_layout_1(const Entry& entry) { return layout_of(entry) == 1; }
+
+std::string name_of_start(Start start) { return fmt::format("checkpoint-start-{:016x}", start); }
 
 std::uint64_t new_nonce() {
   std::random_device device;
@@ -52,31 +65,36 @@ fs::path Folder::path_of(const Entry& entry, PartId part) const {
   return path_of(entry) / (part == seal_part ? "sealed" : fmt::format("part-{}", part));
 }
 
-/// Highest first. Whatever else is there is the user's.
-std::vector<Entry> Folder::list() const {
-  std::vector<Entry> entries;
-  std::error_code error;
-  for (fs::directory_iterator file(path_, error), end; !error && file != end;
-       file.increment(error)) {
-    if (const auto entry = entry_named(file->path().filename())) entries.push_back(*entry);
+void Folder::refresh() const { refresh_names(path_); }
+
+void Folder::refresh(const Entry& entry) const { refresh_names(entry.name(), path_); }
+
+Folder::Listing Folder::list() const {
+  const std::optional<std::vector<std::string>> names = names_in(path_);
+  if (!names) return {};
+  Listing listing{.has_folder = true};
+  for (const std::string& name : *names) {
+    if (const auto entry = entry_named(name)) listing.entries.push_back(*entry);
+    if (const auto start = start_named(name)) listing.starts.push_back(*start);
   }
-  if (error && error != std::errc::no_such_file_or_directory) fail_to("read", path_, error.value());
-  std::ranges::sort(entries, std::greater());
-  return entries;
+  std::ranges::sort(listing.entries, std::greater());
+  std::ranges::sort(listing.starts);
+  return listing;
 }
 
 Survey Folder::survey(Errand& errand) const {
   // A listing may miss an entry that is being renamed, and a seal may go before it has been read.
   constexpr int most_changes = 30;
+  refresh();
   std::error_code ignored;
   const auto changed_at = fs::last_write_time(path_, ignored);
-  std::vector<Entry> entries = list();
+  Listing listing = list();
   for (int changes = 0, repeats = 0; changes < most_changes; changes += repeats == 0 ? 1 : 0) {
     Survey survey;
-    const Error error = error_of([&] { survey = examine_all(entries, errand); });
+    const Error error = error_of([&] { survey = examine_all(listing, errand); });
     errand.reach(path_);
-    const std::vector<Entry> before = std::exchange(entries, list());
-    repeats = before == entries ? repeats + 1 : 0;
+    const Listing before = std::exchange(listing, list());
+    repeats = before == listing ? repeats + 1 : 0;
     // Slow listings may well miss a run's checkpoints twice, if it saves faster than they go.
     const bool may_have_missed =
         survey.newest.number == 0 && fs::last_write_time(path_, ignored) != changed_at;
@@ -84,7 +102,7 @@ Survey Folder::survey(Errand& errand) const {
     throw_if(error);
     return survey;
   }
-  fail(ErrorCode::bad_checkpoint, "another run keeps changing {}", path_.string());
+  fail(ErrorCode::try_again, "another run keeps changing {}", path_.string());
 }
 
 Entry Folder::newest_of(std::span<const Entry> entries) const {
@@ -100,16 +118,19 @@ Entry Folder::newest_of(std::span<const Entry> entries) const {
   return !entries.empty() && entries.front().number > reached ? entries.front() : newest;
 }
 
-Survey Folder::examine_all(std::vector<Entry> entries, Errand& errand) const {
+Survey Folder::examine_all(Listing listing, Errand& errand) const {
+  std::vector<Entry>& entries = listing.entries;
   std::vector<Entry> bars;
   std::erase_if(entries, [&](const Entry& entry) {
+    refresh(entry);
     if (entry.number == 0 || !is_barred(entry)) return false;
     bars.push_back(entry);
     return true;
   });
   const Entry newest = newest_of(entries);
-  Survey survey =
-      newest.number > 0 ? examine(newest, errand) : examine_drafts(entries, bars, newest, errand);
+  Survey survey = newest.number > 0 ? examine(newest, errand) : Survey();
+  survey.has_folder = listing.has_folder;
+  survey.starts = std::move(listing.starts);
   survey.bars = std::move(bars);
   bool knows_history = survey.label.sequence > 0;
   // Layout 1 names no history, but what one job has left has an unbroken series of numbers.
@@ -120,12 +141,12 @@ Survey Folder::examine_all(std::vector<Entry> entries, Errand& errand) const {
     } else if (entry != newest) {
       Survey older;
       if (Error error = error_of([&] { older = examine(entry, errand); })) {
-        survey.unreadable = std::move(error.message);
+        survey.unreadable = std::move(error);
         continue;
       }
       if (older.fault == Survey::Fault::other_subject) continue;
       const bool is_sound = older.label.sequence > 0;
-      // A job that starts again above a damaged seal must not leave two histories.
+      // A job whose last seal was damaged while it ran must not leave two histories.
       if (is_sound && !std::exchange(knows_history, true))
         survey.origin.history = older.origin.history;
       const bool is_kin = (is_sound && older.origin.history == survey.origin.history) ||
@@ -138,30 +159,46 @@ Survey Folder::examine_all(std::vector<Entry> entries, Errand& errand) const {
       }
     }
   }
+  if (newest.number == 0) {
+    survey.explanation = find_gap(survey, errand);
+    if (!survey.explanation.empty()) survey.fault = Survey::Fault::damage;
+  }
   return survey;
 }
 
-/// A backup that was made during a save may have its draft, and not the checkpoint before it.
-Survey Folder::examine_drafts(std::span<const Entry> entries, std::span<const Entry> bars,
-                              const Entry& newest, Errand& errand) const {
-  for (const Entry& draft : entries) {
-    if (draft.number > 0 || std::ranges::count(bars, draft.nonce, &Entry::nonce) > 0) continue;
+/// All zeros if no file has a header yet. Files may go meanwhile, as another run deletes the draft.
+Label Folder::label_in(const Entry& draft, Errand& errand) const {
+  if (std::error_code unknown; fs::is_regular_file(path_of(draft), unknown)) return {};
+  if (is_private(path_of(draft))) return {};
+  for (const std::string& name : names_in(path_of(draft)).value_or(std::vector<std::string>())) {
+    const fs::path file = path_of(draft) / name;
+    if ((name != "sealed" && !name.starts_with("part-")) || is_private(file)) continue;
     Label label;
-    std::error_code error;
-    for (fs::directory_iterator file(path_of(draft), error), end;
-         !error && file != end && label.sequence == 0; file.increment(error)) {
-      if (std::error_code unknown; file->is_regular_file(unknown))
-        error_of([&] { label = claimed_label(read_file(*file, errand, empty_image_bytes)); });
-    }
+    const Error error =
+        error_of([&] { label = claimed_label(read_file(file, errand, empty_image_bytes)); });
+    if (error && is_there(file)) throw Exception(ErrorCode::try_again, error.message);
+    if (label.sequence > 0) return label;
+  }
+  return {};
+}
+
+/// A backup that was made during a save may have its draft, and not what came before it.
+std::string Folder::find_gap(const Survey& survey, Errand& errand) const {
+  const Entry& newest = survey.newest;
+  for (const Entry& draft : survey.drafts) {
+    if (survey.has_barred(draft)) continue;
+    const Label label = label_in(draft, errand);
     // What has been withdrawn has another nonce in its name.
-    if (label.sequence <= newest.number + 1 || label.nonce != draft.nonce) continue;
-    return {
-        .fault = Survey::Fault::damage,
-        .explanation = fmt::format(
-            "{} is an unfinished save, and the checkpoint before it is missing: rename it to {} "
-            "if it has all its files, or else remove it to start from {}",
-            path_of(draft).string(), Entry::of(label).name(),
-            newest.number > 0 ? newest.name() : "the beginning")};
+    if (label.sequence == 0 || label.nonce != draft.nonce) continue;
+    // Layout 2 had no starts. There, a first save that has no seal was never confirmed.
+    const bool may_be_first = newest.number > 0 || !survey.starts.empty() ||
+                              (layout_of(draft) < 3 && !is_there(path_of(draft, seal_part)));
+    if (label.sequence <= newest.number + 1 && may_be_first) continue;
+    return fmt::format(
+        "{} is an unfinished save, and the {} before it is missing: rename it to {} if it has all "
+        "its files, or else remove it to start from {}",
+        path_of(draft).string(), label.sequence > 1 ? "checkpoint" : "start file",
+        Entry::of(label).name(), newest.number > 0 ? newest.name() : "the beginning");
   }
   return {};
 }
@@ -188,10 +225,9 @@ Survey Folder::examine(const Entry& entry, Errand& errand) const {
   }
   const auto text = seal.blocks.front().bytes.as<char>();
   const std::string_view subject(text.data(), text.size());
-  if (!subject_.matches(subject)) {
+  if (layout_of(entry) < 3 ? !subject_.matches_released(subject) : subject != subject_.text) {
     return {entry, Survey::Fault::other_subject,
-            fmt::format("{} holds a checkpoint of {:?}, and this job is {:?}: use another folder",
-                        path_.string(), title_of(subject), title_of(subject_.text))};
+            path_.string() + " holds " + subject_.explain_mismatch(subject)};
   }
   auto origin = std::bit_cast<Origin>(seal.blocks.front().key);
   if (has_layout_1(entry)) origin.history = static_cast<std::uint32_t>(entry.nonce);
@@ -201,12 +237,8 @@ Survey Folder::examine(const Entry& entry, Errand& errand) const {
 bool Folder::has(const Entry& entry) const { return is_there(path_of(entry)); }
 
 bool Folder::has_blocks(const Label& label, PartId part) const {
-  const fs::path path = path_of(Entry::of(label), part);
-  std::error_code error;
-  const std::uintmax_t size = fs::file_size(path, error);
-  if (error == std::errc::no_such_file_or_directory) return false;
-  if (error) fail_to("read", path, error.value());
-  return size > empty_image_bytes;
+  // A part that is away may come back.
+  return size_of(path_of(Entry::of(label), part)) != empty_image_bytes;
 }
 
 std::vector<RestoredBlock> Folder::read(const Label& label, PartId part, Errand& errand) const {
@@ -215,6 +247,19 @@ std::vector<RestoredBlock> Folder::read(const Label& label, PartId part, Errand&
 }
 
 void Folder::make() const { make_folders(path_); }
+
+Start Folder::begin(std::span<const Start> starts) const {
+  // Under a sticky bit, another user's start outlasts `finish`, and so would shut out no twin.
+  const auto own = std::ranges::find_if(
+      starts, [this](Start start) { return is_this_users(path_ / name_of_start(start)); });
+  const Start start = own != starts.end() ? *own : new_nonce();
+  if (own == starts.end()) {
+    make();
+    make_empty_file(path_ / name_of_start(start));
+  }
+  flush();
+  return start;
+}
 
 void Folder::make_draft(const Label& label) const { make_folders(path_of(Entry::draft_of(label))); }
 
@@ -234,14 +279,21 @@ void Folder::flush_draft(const Label& label) const {
 
 void Folder::publish(const Label& label, Errand& errand) const {
   const fs::path draft = path_of(Entry::draft_of(label));
-  // A container may see a folder, and yet keep what it writes there to itself.
-  for (PartId part = 0; part < label.parts; ++part) {
+  const auto require_written = [&](PartId part) {
     const std::string path = path_of(Entry::draft_of(label), part);
     errand.reach(path);
-    if (is_there(path)) continue;
-    fail(ErrorCode::bad_checkpoint, "all hosts must share {}, but this one does not see {}",
-         path_.string(), path);
-  }
+    const std::optional<std::uint64_t> size = size_of(path);
+    // A container may see a folder, and yet keep what it writes there to itself.
+    if (!size) {
+      fail(ErrorCode::try_again, "all hosts must share {}, but this one does not see {}",
+           path_.string(), path);
+    }
+    if (*size < empty_image_bytes)
+      fail(ErrorCode::try_again, "the file server has kept only {} bytes of {}", *size, path);
+  };
+  refresh();
+  for (PartId part = 0; part < label.parts; ++part) require_written(part);
+  require_written(seal_part);
   if (!move_if_there(draft, path_of(Entry::of(label)))) fail_to("rename", draft, ENOENT);
   flush();
 }
@@ -263,6 +315,14 @@ void Folder::erase(const Entry& withdrawn) const {
   std::error_code error;
   fs::remove_all(path_of(withdrawn), error);
   if (error && has(withdrawn)) fail_to("remove", path_of(withdrawn), error.value());
+}
+
+void Folder::erase(Start start) const {
+  const fs::path path = path_ / name_of_start(start);
+  std::error_code error;
+  fs::remove(path, error);
+  if (error && (error != std::errc::operation_not_permitted || is_this_users(path)))
+    fail_to("remove", path, error.value());
 }
 
 void Folder::flush() const { flush_folder(path_); }

@@ -25,6 +25,11 @@ struct Entry {
 
 bool has_layout_1(const Entry& entry);
 
+/// The nonce of an empty file `checkpoint-start-HEX`, which stands for the checkpoint before the
+/// first. It belongs to no run. Without it, "not begun" and "finished" would look the same.
+using Start = std::uint64_t;
+std::string name_of_start(Start start);
+
 /// Random, but for the version of the folder's layout.
 std::uint64_t new_nonce();
 
@@ -45,18 +50,22 @@ struct Survey {
   Label label{};
   Origin origin{};
 
+  bool has_folder = false;
+  std::vector<Start> starts{};
   std::vector<Entry> drafts{};
   std::vector<Entry> bars{};      ///< See `Folder::bar`.
   std::vector<Entry> outdated{};  ///< All the rest, but for those of another subject or history.
   Entry rival{};                  ///< One of this subject and another history, if there is any.
-  std::string unreadable{};       ///< Why an older seal, which may be a rival's, could not be read.
+  Error unreadable{};             ///< Why an older seal, which may be a rival's, could not be read.
 
   [[nodiscard]] bool has_barred(const Entry& draft) const {
     return std::ranges::count(bars, draft.nonce, &Entry::nonce) > 0;
   }
+  [[nodiscard]] bool has_start(Start start) const { return std::ranges::count(starts, start) > 0; }
 };
 
-/// One process's access to the checkpoints in a folder. Every failure throws `bad_checkpoint`.
+/// One process's access to the checkpoints in a folder. A failure throws `bad_checkpoint` if it
+/// proves that a file is missing or damaged, and otherwise `try_again`.
 ///
 /// A process may be paused anywhere in these, and wake when others have gone on. So each change is
 /// one rename of a name that never comes again. docs/design/checkpoints.md has the rules.
@@ -66,9 +75,11 @@ class Folder {
       : path_(std::move(path)), subject_(std::move(subject)) {}
 
   [[nodiscard]] Survey survey(Errand& errand) const;
-  /// Its fault is damage if one of those entries shows that a checkpoint after `newest` is missing.
-  [[nodiscard]] Survey examine_drafts(std::span<const Entry> entries, std::span<const Entry> bars,
-                                      const Entry& newest, Errand& errand) const;
+  /// Names a draft that shows that a checkpoint after the newest is missing. Empty if none does.
+  [[nodiscard]] std::string find_gap(const Survey& survey, Errand& errand) const;
+  /// Makes a client of a file server forget what it has learnt of the folder's path.
+  void refresh() const;
+  void refresh(const Entry& entry) const;
   [[nodiscard]] bool has(const Entry& entry) const;
   [[nodiscard]] bool has_blocks(const Label& label, PartId part) const;
   [[nodiscard]] std::vector<RestoredBlock> read(const Label& label, PartId part,
@@ -76,6 +87,8 @@ class Folder {
 
   /// Makes the folder itself, if it is missing.
   void make() const;
+  /// Returns one of those starts, or else a new one, once it would survive a power cut.
+  [[nodiscard]] Start begin(std::span<const Start> starts) const;
   void make_draft(const Label& label) const;
   void write(const Label& label, PartId part, std::span<const SavedBlock> blocks,
              Errand& errand) const;
@@ -93,12 +106,24 @@ class Folder {
   [[nodiscard]] bool is_barred(const Entry& name) const;
   /// Deletes a withdrawn entry, and nothing that a link leads to.
   void erase(const Entry& withdrawn) const;
+  /// Another user's stays under a sticky bit, which is no failure: nobody can resume from a start.
+  void erase(Start start) const;
   void flush() const;
 
  private:
-  [[nodiscard]] std::vector<Entry> list() const;
+  /// Whatever else is in the folder is the user's.
+  struct Listing {
+    bool has_folder = false;
+    std::vector<Entry> entries{};  ///< Highest first.
+    std::vector<Start> starts{};
+
+    bool operator==(const Listing&) const = default;
+  };
+
+  [[nodiscard]] Listing list() const;
   [[nodiscard]] Survey examine(const Entry& entry, Errand& errand) const;
-  [[nodiscard]] Survey examine_all(std::vector<Entry> entries, Errand& errand) const;
+  [[nodiscard]] Survey examine_all(Listing listing, Errand& errand) const;
+  [[nodiscard]] Label label_in(const Entry& draft, Errand& errand) const;
   [[nodiscard]] Entry newest_of(std::span<const Entry> entries) const;
   [[nodiscard]] std::filesystem::path path_of(const Entry& entry) const;
   [[nodiscard]] std::filesystem::path path_of(const Entry& entry, PartId part) const;

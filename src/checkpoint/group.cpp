@@ -59,7 +59,7 @@ void Group::by_leader(const std::function<void()>& step) {
 Error Group::agree_on(const std::function<void()>& step) {
   Verdict own;
   if (const Error error = error_of(step)) {
-    own.code = error.code == ErrorCode::no_room ? ErrorCode::bad_checkpoint : error.code;
+    own.code = error.code == ErrorCode::no_room ? ErrorCode::try_again : error.code;
     if (!is_agreed(own.code)) throw_if(error);
     fmt::format_to_n(own.message.data(), own.message.size() - 1, "rank {}: {}", rank_at(seat_),
                      error.message);

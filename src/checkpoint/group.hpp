@@ -50,8 +50,8 @@ class Group {
     return reduce(std::vector{value}, [](const T& lower, const T&) { return lower; }).front();
   }
 
-  /// Runs `step` here, and waits until every member has run its own. If one throws
-  /// `bad_checkpoint` or `invalid_argument`, or runs out of memory, this throws the same on all.
+  /// Runs `step` here, and waits until every member has run its own. If one throws an error that
+  /// `is_agreed`, this throws the same on all. Running out of memory counts as `try_again`.
   void together(const std::function<void()>& step);
   /// The same, but it returns that error.
   Error agree_on(const std::function<void()>& step);
@@ -73,7 +73,8 @@ class Group {
 /// Whether all members get an error of this code, and the view goes on.
 inline bool is_agreed(ErrorCode code) {
   return code == ErrorCode::bad_checkpoint || code == ErrorCode::invalid_argument ||
-         code == ErrorCode::no_keeper;
+         code == ErrorCode::no_keeper || code == ErrorCode::try_again ||
+         code == ErrorCode::save_skipped;
 }
 
 }  // namespace landfall::checkpoint

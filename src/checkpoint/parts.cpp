@@ -35,10 +35,11 @@ void Parts::note_restored(Group& group, const Label& last, std::span<const PartI
     std::ranges::fill(is_wanted, 1);
   is_wanted = group.reduce(std::move(is_wanted), Reduce::max);
   std::erase_if(unrestored_, [&](PartId part) { return is_wanted[part] != 0; });
+  has_checkpoint_ = true;
 }
 
 void Parts::note_found(const Label& last) {
-  if (std::exchange(has_checkpoint_, true)) {
+  if (has_checkpoint_) {
     std::erase_if(unrestored_, [&](PartId part) { return part >= last.parts; });
     return;
   }

@@ -38,6 +38,22 @@ Protocol::Protocol(const Channel& node, const Waiter& waiter, const CheckpointOp
 }
 
 Restored Protocol::restore(const View& view, std::vector<PartId> parts) {
+  Restored restored;
+  is_last_lost_ = false;
+  restore_failure_ = error_of([&] { restored = try_to_restore(view, std::move(parts)); });
+  throw_if(restore_failure_);
+  return restored;
+}
+
+/// A run never saves over what it could not read, nor deletes it.
+void Protocol::require_restored() const {
+  if (restore_failure_ && !is_last_lost_) {
+    fail(restore_failure_.code, "nothing is saved or removed until `restore` has succeeded: {}",
+         restore_failure_.message);
+  }
+}
+
+Restored Protocol::try_to_restore(const View& view, std::vector<PartId> parts) {
   if (view.committed() && view.committed()->number == final_commit) stage_ = Stage::finished;
   if (stage_ != Stage::finished && (!group_ || group_->view().number() != view.number())) {
     stage_ = Stage::outside;
@@ -47,17 +63,17 @@ Restored Protocol::restore(const View& view, std::vector<PartId> parts) {
     if (!folder_) handover_->enter(*group_);
   }
   if (stage_ == Stage::outside) enter(view);
-  // From this call, `bad_checkpoint` would tell the program to start from its beginning.
-  if (stage_ == Stage::removing) conclude(ErrorCode::no_keeper);
+  if (stage_ == Stage::removing) conclude();
   if (stage_ == Stage::finished) return {.state = Restored::State::finished};
-  repeat_failed_commit(ErrorCode::no_keeper);
+  repeat_failed_commit();
 
   std::ranges::sort(parts);
   parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
   std::vector<RestoredBlock> blocks;
   const Error error = error_of([&] { blocks = locate_and_read(parts); });
-  is_last_given_up_ = error.code == ErrorCode::bad_checkpoint;
-  if (is_last_given_up_) parts_.note_asked(parts);
+  // Files can be put back, but copies in memory cannot.
+  is_last_lost_ = !folder_ && error.code == ErrorCode::bad_checkpoint;
+  if (is_last_lost_) parts_.note_asked(parts);
   throw_if(error);
   is_last_settled_ = true;
   parts_.note_restored(*group_, last_, parts);
@@ -92,12 +108,7 @@ void Protocol::enter(const View& view) {
 }
 
 void Protocol::locate() {
-  const Stage stage = std::exchange(stage_, Stage::outside);  // If the folder is refused.
-  const Survey found = folder_->locate(*group_);
-  stage_ = stage;
-  if (found.fault != Survey::Fault::none)
-    throw Exception(ErrorCode::bad_checkpoint, found.explanation);
-  last_ = found.label;
+  last_ = folder_->locate(*group_);
   parts_.note_found(last_);
 }
 
@@ -110,7 +121,9 @@ std::vector<RestoredBlock> Protocol::locate_and_read(const std::vector<PartId>& 
     try {
       return read(parts);
     } catch (const Exception& error) {
-      if (error.code() != ErrorCode::bad_checkpoint || tries == most_tries) throw;
+      const bool may_be_gone =
+          error.code() == ErrorCode::bad_checkpoint || error.code() == ErrorCode::try_again;
+      if (!may_be_gone || tries == most_tries) throw;
       const Label tried = last_;
       locate();
       if (last_ == tried) throw;
@@ -144,7 +157,7 @@ std::vector<RestoredBlock> Protocol::read(const std::vector<PartId>& parts) {
 
 /// A program that has never seen a part cannot have meant to give it up.
 void Protocol::require_empty(std::vector<PartId> dropped) {
-  if (dropped.empty() || is_last_given_up_) return;
+  if (dropped.empty() || is_last_lost_) return;
   group_->together([&] {
     if (!folder_) {
       std::erase_if(dropped, [this](PartId part) {
@@ -162,24 +175,29 @@ void Protocol::require_empty(std::vector<PartId> dropped) {
 }
 
 void Protocol::save(std::uint64_t step, std::vector<SavedBlock> blocks) {
-  if (stage_ == Stage::outside) waiter_.require_view();
+  require_restored();
   if (stage_ != Stage::open)
     fail(ErrorCode::invalid_argument, "`save` must come after `restore` and before `finish`");
-  // Until it is known which of the two counts, neither may be dropped to make room for a third.
-  repeat_failed_commit(ErrorCode::bad_checkpoint);
-
-  Plan plan = parts_.plan(*group_, last_, step, std::move(blocks));
-  // Only now is it sure that no member has committed a save which failed here.
-  copies_->keep_only(last_);
-  require_empty(std::move(plan.dropped));
-  parts_.note_planned(*group_, plan);
-  folder_ ? save_in_folder(std::move(plan)) : save_in_memory(plan);
+  Error error = error_of([&] {
+    // Until it is known which of the two counts, neither may be dropped to make room for a third.
+    repeat_failed_commit();
+    Plan plan = parts_.plan(*group_, last_, step, std::move(blocks));
+    // Only now is it sure that no member has committed a save which failed here.
+    copies_->keep_only(last_);
+    require_empty(std::move(plan.dropped));
+    parts_.note_planned(*group_, plan);
+    folder_ ? save_in_folder(std::move(plan)) : save_in_memory(plan);
+  });
+  // The program need not wait for the cause to pass, since its next save makes up for this one.
+  if (error.code == ErrorCode::try_again || error.code == ErrorCode::no_keeper)
+    error.code = ErrorCode::save_skipped;
+  throw_if(error);
 }
 
 void Protocol::save_in_folder(Plan plan) {
   is_last_settled_ = false;
-  adopt(folder_->write(*group_, plan.label, std::move(plan.share), !is_last_given_up_));
-  throw_if(commit({last_.sequence, note_of(saved_note, last_)}, ErrorCode::bad_checkpoint));
+  adopt(folder_->write(*group_, plan.label, std::move(plan.share)));
+  throw_if(commit({last_.sequence, note_of(saved_note, last_)}));
   folder_->remove_previous(*group_);
 }
 
@@ -193,21 +211,21 @@ void Protocol::save_in_memory(const Plan& plan) {
   });
   copies_->spread(*group_, plan.label, {}, [&] {
     if (handover_->pass_on_if_leaving(plan.label)) return;
-    fail(ErrorCode::bad_checkpoint,
+    fail(ErrorCode::try_again,
          "it is leaving, and those that stay have no room for its copies or are out of reach");
   });
   written_ = plan.label;
-  commit_written(ErrorCode::bad_checkpoint);
+  commit_written();
 }
 
-void Protocol::repeat_failed_commit(ErrorCode if_unanswered) {
+void Protocol::repeat_failed_commit() {
   if (!written_) return;
   group_->together([] {});  // A commit would wait for the keeper even if a member is lost.
-  commit_written(if_unanswered);
+  commit_written();
 }
 
-void Protocol::commit_written(ErrorCode if_unanswered) {
-  throw_if(commit({written_->sequence, note_of(saved_note, *written_)}, if_unanswered));
+void Protocol::commit_written() {
+  throw_if(commit({written_->sequence, note_of(saved_note, *written_)}));
   adopt(*std::exchange(written_, std::nullopt));
   copies_->keep_only(last_);
 }
@@ -215,16 +233,16 @@ void Protocol::commit_written(ErrorCode if_unanswered) {
 void Protocol::adopt(const Label& saved) {
   last_ = saved;
   is_last_settled_ = true;
-  is_last_given_up_ = false;
+  is_last_lost_ = false;
+  restore_failure_ = {};
   parts_.note_saved();
 }
 
 void Protocol::finish() {
   if (stage_ == Stage::finished) return;
-  if (stage_ == Stage::outside) {
-    waiter_.require_view();
+  require_restored();
+  if (stage_ == Stage::outside)
     fail(ErrorCode::invalid_argument, "`finish` must come after `restore`");
-  }
   group_->together([] {});  // Until a member has called, its results may not be safe.
   if (stage_ == Stage::open) {
     if (folder_) folder_->require_no_successor(*group_);
@@ -234,24 +252,23 @@ void Protocol::finish() {
   }
   if (folder_ && stage_ == Stage::closing) {
     final_base_ = folder_->base();
-    commit_patiently({removing_commit, note_of(removing_note, final_base_)},
-                     ErrorCode::bad_checkpoint);
+    commit_patiently({removing_commit, note_of(removing_note, final_base_)});
     stage_ = Stage::removing;
   }
-  conclude(ErrorCode::bad_checkpoint);
+  conclude();
 }
 
 /// The final commit comes last, since nothing after it can fail the job or is sure to happen.
-void Protocol::conclude(ErrorCode if_unanswered) {
+void Protocol::conclude() {
   if (folder_) folder_->remove_all(*group_, final_base_);
-  commit_patiently({final_commit}, if_unanswered);
+  commit_patiently({final_commit});
   stage_ = Stage::finished;
   handover_->finish();
 }
 
 /// All members commit, so that each has the entry in its copy of the log before any drops the last
 /// checkpoint. A keeper that is down costs this checkpoint, and the view goes on.
-Error Protocol::commit(const Commit& commit, ErrorCode if_unanswered) {
+Error Protocol::commit(const Commit& commit) {
   return group_->agree_on([&] {
     const Error error = error_of([&] {
       waiter_.await([&](Callback done) { group_->view().commit(commit, std::move(done)); });
@@ -259,14 +276,15 @@ Error Protocol::commit(const Commit& commit, ErrorCode if_unanswered) {
     if (!error) return;
     const bool ends_view = error.code == ErrorCode::revoked || error.code == ErrorCode::replaced ||
                            error.code == ErrorCode::closed;
-    throw Exception(ends_view ? error.code : if_unanswered, error.message);
+    const bool is_misuse = error.code == ErrorCode::invalid_argument;
+    throw Exception(ends_view || is_misuse ? error.code : ErrorCode::no_keeper, error.message);
   });
 }
 
 /// A program has no later call with which to make up for a `finish` that has failed.
-void Protocol::commit_patiently(const Commit& commit, ErrorCode if_unanswered) {
+void Protocol::commit_patiently(const Commit& commit) {
   constexpr int most_tries = 6;  // Each waits for the keeper for `peer_timeout`.
-  for (int tries = 1; const Error error = this->commit(commit, if_unanswered); ++tries) {
+  for (int tries = 1; const Error error = this->commit(commit); ++tries) {
     if (tries == most_tries) throw_if(error);
   }
 }

@@ -38,6 +38,8 @@ class Protocol {
   /// From `closing` on all members have called `finish`, and from `removing` on the log says so.
   enum class Stage : std::uint8_t { outside, open, closing, removing, finished };
 
+  Restored try_to_restore(const View& view, std::vector<PartId> parts);
+  void require_restored() const;
   void enter(const View& view);
   void locate();
   std::vector<RestoredBlock> locate_and_read(const std::vector<PartId>& parts);
@@ -45,13 +47,12 @@ class Protocol {
   void require_empty(std::vector<PartId> dropped);
   void save_in_folder(Plan plan);
   void save_in_memory(const Plan& plan);
-  void commit_written(ErrorCode if_unanswered);
-  void repeat_failed_commit(ErrorCode if_unanswered);
+  void commit_written();
+  void repeat_failed_commit();
   void adopt(const Label& saved);
-  void conclude(ErrorCode if_unanswered);
-  /// `if_unanswered` is the call's code for a keeper that is down.
-  Error commit(const Commit& commit, ErrorCode if_unanswered);
-  void commit_patiently(const Commit& commit, ErrorCode if_unanswered);
+  void conclude();
+  Error commit(const Commit& commit);
+  void commit_patiently(const Commit& commit);
 
   Waiter waiter_;
   std::uint64_t options_hash_;
@@ -65,8 +66,9 @@ class Protocol {
   Label last_{};  ///< The checkpoint that counts. Its sequence is 0 if there is none.
   /// Whether `restore` gives `last_` without a look at the folder, as several calls in a row must.
   bool is_last_settled_ = false;
-  /// Whether `restore` has failed on it, so that a program that goes on has started again.
-  bool is_last_given_up_ = false;
+  /// Whether `restore` has proved that it is lost from memory, so that the program may start again.
+  bool is_last_lost_ = false;
+  Error restore_failure_{};  ///< Of the last `restore`.
   /// A whole checkpoint in memory whose commit has not been seen to succeed, though it may have.
   std::optional<Label> written_;
   Entry final_base_{};  ///< The folder's base when the work ended.

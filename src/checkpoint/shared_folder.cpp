@@ -34,8 +34,14 @@ SharedFolder::SharedFolder(const Channel& node, Waiter waiter, const CheckpointO
     : node_(node),
       disk_(node, std::move(waiter)),
       path_(lasting_path(options.folder)),
-      subject_{options.subject, options.subject.empty()},
-      run_(run) {}
+      subject_{options.subject},
+      run_(run) {
+  if (!subject_.text.empty()) return;
+  fail(ErrorCode::invalid_argument,
+       "a checkpoint folder needs a `subject` that names this job's input, so that no other job "
+       "resumes from it. To resume a job that was saved without one, give the program's name, {:?}",
+       std::string_view(program_invocation_short_name));
+}
 
 template <typename Work>
 auto SharedFolder::on_disk(Work work) {
@@ -54,10 +60,8 @@ auto SharedFolder::on_disk(Work work) {
 }
 
 void SharedFolder::agree_on_subject(Group& group) {
-  if (!subject_.is_default) return;
-  const Programs own(subject_.text.empty() ? program_invocation_short_name : subject_.text,
-                     /*is_agreed=*/!subject_.text.empty());
-  subject_.text = group.reduce(std::vector{own}, &Programs::merge).front().text();
+  const int is_named = subject_.text == program_invocation_short_name ? 1 : 0;
+  subject_.names_a_program = group.reduce(std::vector{is_named}, Reduce::max).front() != 0;
 }
 
 void SharedFolder::note_saved(const Label& label) {
@@ -84,8 +88,8 @@ Survey SharedFolder::survey_on_all(Group& group) {
     if (all.lowest.newest == all.highest.newest) return own;
     tries.push_back(all);
     if (std::ranges::count(tries, all) == 3 || tries.size() == most_tries) {
-      fail(ErrorCode::bad_checkpoint, "all hosts must share {}, but {} there, and {}",
-           path_.string(), all.highest.text(), all.lowest.text());
+      fail(ErrorCode::try_again, "all hosts must share {}, but {} there, and {}", path_.string(),
+           all.highest.text(), all.lowest.text());
     }
   }
 }
@@ -95,39 +99,34 @@ bool SharedFolder::is_own(const Survey& survey, const Group& group) const {
   return survey.origin.writer != 0 && survey.origin.writer - run_ <= group.view().number();
 }
 
-/// Its `finish` leaves the folder as empty as this run may have found it.
-void SharedFolder::require_no_finished_successor(const Survey& survey) const {
-  if (!was_overtaken_ || survey.newest.number > 0) return;
-  fail(ErrorCode::bad_checkpoint,
-       "another run has taken over {}, and has since finished or lost its checkpoint: only one run "
-       "can save in a folder",
-       path_.string());
-}
-
-/// Only the leader may have seen it, and any member may be replaced.
-void SharedFolder::agree_on_overtaking(Group& group) {
-  was_overtaken_ = group.reduce(std::vector{was_overtaken_ ? 1 : 0}, Reduce::max).front() != 0;
-}
-
-void SharedFolder::fail_as_overtaken(const Survey& survey) {
+void SharedFolder::fail_as_overtaken(const Survey& survey) const {
   if (survey.fault == Survey::Fault::other_subject)
     throw Exception(ErrorCode::bad_checkpoint, survey.explanation);
-  was_overtaken_ = true;
   fail(ErrorCode::bad_checkpoint,
        "another run has taken over {} and saved {} there: only one run can save in a folder",
        path_.string(), survey.newest.name());
 }
 
+/// That run's save may fail too, so the next one tells.
 void SharedFolder::fail_as_taken_in_save() const {
-  fail(ErrorCode::bad_checkpoint,
+  fail(ErrorCode::try_again,
        "another run has taken over {} during this save: only one run can save in a folder",
        path_.string());
 }
 
-void SharedFolder::fail_as_gone(const Entry& entry) const {
+void SharedFolder::fail_as_gone(const Survey& survey, const Entry& known) const {
+  // Landfall never removes the folder itself, so this may be a mount that will come back.
+  if (!survey.has_folder)
+    fail(ErrorCode::try_again, "{} is gone: it is not mounted, or it was removed", path_.string());
+  if (known.number == 0) {
+    fail(ErrorCode::bad_checkpoint,
+         "{} is gone: another run has taken over that folder and has since finished, or the file "
+         "was removed",
+         (path_ / name_of_start(start_)).string());
+  }
   fail(ErrorCode::bad_checkpoint,
        "{} is gone: another run has finished in that folder, or it was removed",
-       (path_ / entry.name()).string());
+       (path_ / known.name()).string());
 }
 
 /// A leader that was retired while paused could publish it at any time, and shut out the next job.
@@ -137,57 +136,79 @@ void SharedFolder::withdraw_interrupted(Group& group) {
   interrupted_ = 0;
 }
 
-Survey SharedFolder::locate(Group& group) {
+/// Gives the folder a start if it has no checkpoint, and this run has never seen one of either.
+Survey SharedFolder::survey_or_begin(Group& group) {
+  const std::vector known = group.reduce(std::vector{start_, known_.number}, Reduce::max);
+  start_ = known[0];
+  Survey found = survey_on_all(group);
+  if (start_ != 0 || known[1] != 0) return found;
+  // Another run may save, or finish, between the making of a start and the next look.
+  constexpr int most_tries = 100;
+  for (int tries = 0; tries < most_tries; ++tries) {
+    if (found.newest.number > 0) return found;
+    if (group.leaders(found.fault) != Survey::Fault::none) return found;
+    Start start = 0;
+    group.by_leader([&] {
+      start =
+          on_disk([found](const Folder& folder, Errand&) { return folder.begin(found.starts); });
+    });
+    found = survey_on_all(group);
+    start_ = group.leaders(found.has_start(start) ? start : 0);
+    if (start_ != 0) return found;
+  }
+  fail(ErrorCode::try_again, "another run keeps changing {}", path_.string());
+}
+
+void SharedFolder::require_usable(const Survey& found, const Group& group) {
+  const bool is_runs_own = is_own(found, group);
+  const bool has_chosen = has_saved_ || (has_tried_to_save_ && found.newest != base_);
+  const bool is_successors = has_chosen && found.label.sequence > 0 && !is_runs_own;
+  if (is_successors || found.fault == Survey::Fault::other_subject) fail_as_overtaken(found);
+  // Numbers begin again after `finish`, so they cannot say which of the two is the later.
+  if (found.rival.number > 0 && !is_runs_own) {
+    fail(ErrorCode::bad_checkpoint,
+         "{} holds the checkpoints of two jobs that began apart{}, {} and {}: remove one of them",
+         path_.string(),
+         has_layout_1(found.rival) ? ", or two backups of one job of release 0.4" : "",
+         found.newest.name(), found.rival.name());
+  }
+  if (found.fault == Survey::Fault::damage)
+    throw Exception(ErrorCode::bad_checkpoint, found.explanation);
+  if (!is_runs_own) throw_if(found.unreadable);
+  if (found.label.sequence > 0 && !found.drafts.empty() && !is_runs_own) {
+    const std::string gap = on_disk(
+        [found](const Folder& folder, Errand& errand) { return folder.find_gap(found, errand); });
+    if (!gap.empty()) throw Exception(ErrorCode::bad_checkpoint, gap);
+  }
+  if (found.newest.number < known_.number) fail_as_gone(found, known_);
+  if (found.newest.number == 0 && start_ != 0 && group.leads() && !found.has_start(start_))
+    fail_as_gone(found, {});
+}
+
+Label SharedFolder::locate(Group& group) {
   agree_on_subject(group);
   withdraw_interrupted(group);
-  agree_on_overtaking(group);
-  Survey found = survey_on_all(group);
+  const Survey found = survey_or_begin(group);
   group.together([&] {
-    require_no_finished_successor(found);
-    const bool has_chosen = has_saved_ || (has_tried_to_save_ && found.newest != base_);
-    const bool is_successors = has_chosen && found.label.sequence > 0 && !is_own(found, group);
-    if (is_successors || found.fault == Survey::Fault::other_subject) fail_as_overtaken(found);
-    // Numbers begin again after `finish`, so they cannot say which of the two is the later.
-    if (found.rival.number > 0 && !is_own(found, group)) {
-      fail(ErrorCode::bad_checkpoint,
-           "{} holds the checkpoints of two jobs that began apart{}, {} and {}: remove one of them",
-           path_.string(),
-           has_layout_1(found.rival) ? ", or two backups of one job of release 0.4" : "",
-           found.newest.name(), found.rival.name());
-    }
-    if (!found.unreadable.empty() && !is_own(found, group))
-      throw Exception(ErrorCode::bad_checkpoint, found.unreadable);
-    if (found.label.sequence > 0 && !found.drafts.empty() && !is_own(found, group)) {
-      on_disk([found](const Folder& folder, Errand& errand) {
-        const Survey later = folder.examine_drafts(found.drafts, found.bars, found.newest, errand);
-        if (later.fault != Survey::Fault::none)
-          throw Exception(ErrorCode::bad_checkpoint, later.explanation);
-      });
-    }
+    require_usable(found, group);
     // Its writer may have died before it flushed the name. A backup may refuse a flush.
     if (found.newest.number > 0 && group.leads())
       on_disk([](const Folder& folder, Errand&) { error_of([&] { folder.flush(); }); });
   });
-  const Error damage = group.agree_on([&] {
-    if (found.fault == Survey::Fault::damage)
-      throw Exception(ErrorCode::bad_checkpoint, found.explanation);
-    if (found.newest.number < known_.number) fail_as_gone(known_);
-  });
-  base_ = found.newest;
-  if (damage) return {found.newest, Survey::Fault::damage, damage.message};
-  known_ = base_;
+  known_ = base_ = found.newest;
   // A mount that all hosts lack looks the same.
   if (base_.number == 0 && !std::exchange(has_told_of_fresh_start_, true) && group.leads()) {
     detail::log_warning(node_, fmt::format("{} holds no checkpoint, so the work starts from its "
                                            "beginning",
                                            path_.string()));
   }
-  return found;
+  return found.label;
 }
 
 std::vector<RestoredBlock> SharedFolder::read(const Label& label,
                                               const std::vector<PartId>& parts) {
   return on_disk([label, parts](const Folder& folder, Errand& errand) {
+    folder.refresh(Entry::of(label));
     std::vector<RestoredBlock> blocks;
     for (const PartId part : parts)
       std::ranges::move(folder.read(label, part, errand), std::back_inserter(blocks));
@@ -206,14 +227,17 @@ std::vector<PartId> SharedFolder::with_blocks(const Label& label,
 
 Survey SharedFolder::survey_as_owner(const Group& group, bool may_be_empty) {
   Survey found = survey();
-  if (!may_be_empty) require_no_finished_successor(found);
-  if (found.newest == base_ || is_own(found, group)) return found;
-  if (found.newest.number > 0) fail_as_overtaken(found);
-  if (!may_be_empty) fail_as_gone(base_);
+  if (found.newest.number > 0) {
+    if (found.newest != base_ && !is_own(found, group)) fail_as_overtaken(found);
+  } else if (!may_be_empty) {
+    if (base_.number > 0 || !found.has_start(start_)) fail_as_gone(found, base_);
+    if (found.fault != Survey::Fault::none)
+      throw Exception(ErrorCode::bad_checkpoint, found.explanation);
+  }
   return found;
 }
 
-/// They would take a save's room. But one may be all that is left, if the newest is damaged.
+/// They would take a save's room.
 void SharedFolder::remove_outdated(Survey& found) {
   if (found.outdated.empty()) return;
   on_disk([](const Folder& folder, Errand&) { folder.flush(); });
@@ -228,7 +252,7 @@ void SharedFolder::remove_spent_bars(const Survey& found) {
   try_to_remove(spent);
 }
 
-void SharedFolder::make_draft(const Group& group, const Label& label, bool is_last_sound) {
+void SharedFolder::make_draft(const Group& group, const Label& label) {
   Survey found = survey_as_owner(group);  // A run that has lost the folder changes nothing.
   const auto make = [&] {
     on_disk([label](const Folder& folder, Errand&) { folder.make_draft(label); });
@@ -236,7 +260,7 @@ void SharedFolder::make_draft(const Group& group, const Label& label, bool is_la
   if (error_of(make)) {
     // What a killed save has left may fill the disk, or the user's quota of files.
     try_to_remove(found.drafts);
-    if (is_last_sound) remove_outdated(found);
+    remove_outdated(found);
     make();
   }
   draft_ = Entry::draft_of(label);
@@ -244,10 +268,10 @@ void SharedFolder::make_draft(const Group& group, const Label& label, bool is_la
   has_flushed_parents_ = true;
 }
 
-std::uint64_t SharedFolder::claim(Group& group, const Label& label, bool is_last_sound) {
+std::uint64_t SharedFolder::claim(Group& group, const Label& label) {
   Survey found;
   group.by_leader([&] {
-    make_draft(group, label, is_last_sound);
+    make_draft(group, label);
     // Each saver makes its draft before it looks, so of any two, one sees the other's.
     found = survey_as_owner(group);
     if (found.has_barred(draft_)) fail_as_taken_in_save();
@@ -256,11 +280,13 @@ std::uint64_t SharedFolder::claim(Group& group, const Label& label, bool is_last
   // This also proves that the view outlasted the listing, which so has no later view's draft.
   group.together([&] {
     const bool sees_draft = on_disk([label](const Folder& folder, Errand&) {
-      folder.make();  // An NFS client may still remember that the folder was missing.
+      folder.refresh();
+      if (folder.has(Entry::draft_of(label))) return true;
+      folder.make();  // NFSv3 may still believe that the folder is missing, if it came so soon.
       return folder.has(Entry::draft_of(label));
     });
     if (sees_draft) return;
-    fail(ErrorCode::bad_checkpoint,
+    fail(ErrorCode::try_again,
          "all hosts must share {}, but this one does not see what rank {} has put there",
          path_.string(), group.rank_at(0));
   });
@@ -269,21 +295,22 @@ std::uint64_t SharedFolder::claim(Group& group, const Label& label, bool is_last
       remove_drafts(found, Flush::no);
       found = survey_as_owner(group);  // One of them may have been published first.
     }
-    if (is_last_sound) remove_outdated(found);
+    remove_outdated(found);
     remove_spent_bars(found);
   });
   history_ = found.newest.number > 0 ? found.origin.history : run_ | 1;
   previous_ = std::move(found.outdated);
+  previous_starts_ = std::move(found.starts);
   if (found.newest.number > 0) previous_.push_back(found.newest);
   const std::uint64_t highest = std::max(found.newest.number, known_.number);
   return group.reduce(std::vector{highest}, Reduce::max).front();
 }
 
-Label SharedFolder::write(Group& group, Label label, Share share, bool is_last_sound) {
+Label SharedFolder::write(Group& group, Label label, Share share) {
   has_tried_to_save_ = true;
   interrupted_ = label.nonce;
   try {
-    label.sequence = claim(group, label, is_last_sound) + 1;
+    label.sequence = claim(group, label) + 1;
     group.together([&] {
       if (share.parts.empty() && !group.leads()) return;
       const Origin origin{static_cast<std::uint32_t>(run_ + group.view().number()), history_};
@@ -306,7 +333,6 @@ Label SharedFolder::write(Group& group, Label label, Share share, bool is_last_s
     throw;
   }
   interrupted_ = 0;
-  was_overtaken_ = false;
   base_ = Entry::of(label);
   note_saved(label);
   return label;
@@ -314,7 +340,6 @@ Label SharedFolder::write(Group& group, Label label, Share share, bool is_last_s
 
 /// If the draft was taken away, that is the cause of whatever has failed.
 void SharedFolder::give_up(Group& group, const Label& label) {
-  agree_on_overtaking(group);
   group.by_leader([&] {
     if (draft_ != Entry::draft_of(label)) return;
     const bool was_taken = on_disk([label](const Folder& folder, Errand&) {
@@ -323,43 +348,56 @@ void SharedFolder::give_up(Group& group, const Label& label) {
     const bool is_barred = on_disk(
         [label](const Folder& folder, Errand&) { return folder.is_barred(Entry::of(label)); });
     if (!was_taken) try_to_remove({draft_});
-    if (was_taken || is_barred) fail_as_taken_in_save();
+    if (!was_taken && !is_barred) return;
+    survey_as_owner(group);
+    fail_as_taken_in_save();
   });
 }
 
 void SharedFolder::remove_previous(Group& group) {
-  group.by_leader([&] { try_to_remove(previous_); });
+  group.by_leader([&] {
+    try_to_remove(previous_);
+    const Error error = error_of([&] { remove_starts(previous_starts_, Flush::no); });
+    is_agreed(error.code) ? warn_of_leftover(error) : throw_if(error);
+  });
 }
 
 void SharedFolder::require_no_successor(Group& group) {
-  const Error refusal = group.agree_on([&] {
-    if (group.leads()) require_no_finished_successor(survey_as_owner(group, true));
-  });
-  if (refusal) agree_on_overtaking(group);
-  throw_if(refusal);
+  group.by_leader([&] { survey_as_owner(group); });
 }
 
 void SharedFolder::remove_all(Group& group, const Entry& base) {
-  base_ = base;
+  base_ = base.number > 0 ? base : Entry();
+  if (base.number == 0) start_ = base.nonce;
   agree_on_subject(group);
+  // Once this run's last sign has gone, a start is that of the next job, and so are the drafts.
+  const auto is_next_jobs = [this](const Survey& found) {
+    return found.newest.number == 0 && !found.starts.empty() && !found.has_start(start_);
+  };
   Survey found;
   group.by_leader([&] { found = survey_as_owner(group, true); });
   group.together([] {});  // As in `claim`.
   group.by_leader([&] {
+    if (is_next_jobs(found)) return;
     remove_drafts(found, Flush::yes);
     found = survey_as_owner(group, true);
+    if (is_next_jobs(found)) return;
     remove_spent_bars(found);
+    throw_if(found.unreadable);
     // The newest goes last, so that no crash leaves an older one to resume from.
-    if (!found.unreadable.empty()) throw Exception(ErrorCode::bad_checkpoint, found.unreadable);
+    remove_starts(found.starts, Flush::yes);
     remove(found.outdated, Flush::yes);
     if (found.newest.number > 0) remove({found.newest}, Flush::yes);
+    // A twin that has made its draft since the last look may still have seen what is now gone.
+    found = survey();
+    if (found.newest.number == 0 && !is_next_jobs(found)) remove_drafts(found, Flush::yes);
   });
   // The leader may have lost its mount.
   group.together([&] {
     found = survey();
     if (found.newest.number == 0 || found.fault == Survey::Fault::other_subject) return;
     if (found.newest != base_ && !is_own(found, group)) fail_as_overtaken(found);
-    fail(ErrorCode::bad_checkpoint, "all hosts must share {}, but this one still sees {} there",
+    fail(ErrorCode::try_again, "all hosts must share {}, but this one still sees {} there",
          path_.string(), found.newest.name());
   });
 }
@@ -381,6 +419,18 @@ void SharedFolder::remove(const std::vector<Entry>& entries, Flush flush) {
     throw_if(kept);
     return left;
   }));
+}
+
+/// This run's own goes last, since it tells a later view that the others are not the next job's.
+void SharedFolder::remove_starts(const std::vector<Start>& starts, Flush flush) {
+  if (starts.empty()) return;
+  on_disk([starts, flush, own = start_](const Folder& folder, Errand&) {
+    for (const Start start : starts) {
+      if (start != own) folder.erase(start);
+    }
+    if (std::ranges::count(starts, own) > 0) folder.erase(own);
+    if (flush == Flush::yes) folder.flush();
+  });
 }
 
 /// The sticky bit protects another user's draft. But that can only follow the newest checkpoint.

@@ -11,31 +11,31 @@
 namespace landfall::checkpoint {
 
 /// What the members of one run do to their folder together. All call these in the same order, and
-/// all get the same `bad_checkpoint`. docs/design/checkpoints.md gives the reasons for each step.
+/// all get the same error. docs/design/checkpoints.md gives the reasons for each step.
 class SharedFolder {
  public:
-  /// `run` is random, and the same in all processes of this run.
+  /// `run` is random, and the same in all processes of this run. Throws if there is no subject.
   SharedFolder(const Channel& node, Waiter waiter, const CheckpointOptions& options,
                std::uint32_t run);
 
-  /// Finds the checkpoint that counts. It throws if this run must not save
-  /// here. After mere damage it may, so that is in the result.
-  Survey locate(Group& group);
+  /// Finds the checkpoint that counts. If there is none, the sequence is 0 and the folder has a
+  /// start.
+  Label locate(Group& group);
 
   // One member may call these four by itself.
-  /// The checkpoint that this run last found or wrote, whole or not.
-  [[nodiscard]] const Entry& base() const { return base_; }
+  /// The checkpoint that this run last found or wrote, or else the number 0 and its start.
+  [[nodiscard]] Entry base() const { return base_.number > 0 ? base_ : Entry{0, start_}; }
   /// This run has saved that checkpoint, so it takes no older one, and no other run's.
   void note_saved(const Label& label);
   std::vector<RestoredBlock> read(const Label& label, const std::vector<PartId>& parts);
   std::vector<PartId> with_blocks(const Label& label, const std::vector<PartId>& parts);
 
   /// Makes the checkpoint the folder's newest. The result has its final sequence number.
-  Label write(Group& group, Label label, Share share, bool is_last_sound);
-  /// Removes the checkpoint whose place the last `write` has taken.
+  Label write(Group& group, Label label, Share share);
+  /// Removes the checkpoint or start whose place the last `write` has taken.
   void remove_previous(Group& group);
 
-  /// Throws if another run has taken the folder over.
+  /// Throws if another run has taken the folder over, or has finished there.
   void require_no_successor(Group& group);
   /// Succeeds only if nothing is left to resume from. `base` is as it was when the work ended.
   void remove_all(Group& group, const Entry& base);
@@ -51,23 +51,26 @@ class SharedFolder {
   void withdraw_interrupted(Group& group);
   Survey survey();
   Survey survey_on_all(Group& group);
+  Survey survey_or_begin(Group& group);
+  void require_usable(const Survey& found, const Group& group);
   [[nodiscard]] bool is_own(const Survey& survey, const Group& group) const;
-  /// Throws unless the newest checkpoint is this run's, or there is none and that `may_be_empty`.
+  /// Throws unless the folder holds this run's newest checkpoint or its start, or holds no
+  /// checkpoint and that `may_be_empty`.
   Survey survey_as_owner(const Group& group, bool may_be_empty = false);
-  void require_no_finished_successor(const Survey& survey) const;
-  void agree_on_overtaking(Group& group);
-  [[noreturn]] void fail_as_overtaken(const Survey& survey);
+  [[noreturn]] void fail_as_overtaken(const Survey& survey) const;
   [[noreturn]] void fail_as_taken_in_save() const;
-  [[noreturn]] void fail_as_gone(const Entry& entry) const;
+  /// For the checkpoint `known`, or for this run's start if there is none.
+  [[noreturn]] void fail_as_gone(const Survey& survey, const Entry& known) const;
 
   void remove_outdated(Survey& found);
   void remove_spent_bars(const Survey& found);
-  void make_draft(const Group& group, const Label& label, bool is_last_sound);
+  void make_draft(const Group& group, const Label& label);
   /// Shuts out all other saves that are under way, and returns the highest number in use.
-  std::uint64_t claim(Group& group, const Label& label, bool is_last_sound);
+  std::uint64_t claim(Group& group, const Label& label);
   void give_up(Group& group, const Label& label);
   /// Throws if one of them keeps its name.
   void remove(const std::vector<Entry>& entries, Flush flush);
+  void remove_starts(const std::vector<Start>& starts, Flush flush);
   void remove_drafts(const Survey& found, Flush flush);
   void try_to_remove(const std::vector<Entry>& entries);
   void warn_of_leftover(const Error& error);
@@ -78,15 +81,16 @@ class SharedFolder {
   Subject subject_;
   std::uint32_t run_;
   std::uint32_t history_ = 0;  ///< Of the leader's present save.
+  Start start_ = 0;            ///< What this run found or made in place of a checkpoint.
   Entry base_{};
   Entry
       known_{};  ///< The newest checkpoint that this run is known to have found whole, or written.
-  Entry draft_{};                  ///< The last that this process has made.
-  std::vector<Entry> previous_;    ///< What the leader left standing before it wrote.
+  Entry draft_{};                ///< The last that this process has made.
+  std::vector<Entry> previous_;  ///< What the leader left standing before it wrote.
+  std::vector<Start> previous_starts_;
   std::uint64_t interrupted_ = 0;  ///< The nonce of a save that has begun and not succeeded.
   bool has_tried_to_save_ = false;
   bool has_saved_ = false;
-  bool was_overtaken_ = false;  ///< By another run of this subject, since this one last saved.
   bool has_flushed_parents_ = false;
   bool has_told_of_fresh_start_ = false;
   bool has_warned_of_leftover_ = false;

@@ -9,7 +9,7 @@ target_link_libraries(checkpoint_saver PRIVATE landfall)
 
 foreach(target checkpoint_tests checkpoint_saver)
   target_link_options(${target} PRIVATE
-    LINKER:--wrap=open,--wrap=read,--wrap=write,--wrap=fsync,--wrap=rename)
+    LINKER:--wrap=open,--wrap=read,--wrap=write,--wrap=fsync,--wrap=close,--wrap=rename)
 endforeach()
 add_dependencies(checkpoint_tests checkpoint_saver landfall_cli)
 target_compile_definitions(checkpoint_tests PRIVATE

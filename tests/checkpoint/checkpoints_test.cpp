@@ -339,7 +339,7 @@ TEST(InMemory, AKeeperThatIsDownCostsCheckpointsAndNotTheView) {
   Job job(3, CheckpointOptions());
   job.start_and_save(10);
   job.nodes.stop_keeper();
-  EXPECT_THAT(job.save(20), all_fail_with(ErrorCode::bad_checkpoint, "keeper"));
+  EXPECT_THAT(job.save(20), all_fail_with(ErrorCode::save_skipped, "keeper"));
   job.nodes.start_keeper();
   EXPECT_THAT(job.save(30), all_succeed());
   job.replace(0);
@@ -366,7 +366,7 @@ TEST_F(InAFolder, AnotherJobsCheckpointIsNeitherReadNorOverwritten) {
   Job(2, options_).start_and_save(10);
   Job other(2, CheckpointOptions{options_.folder, "another"});
   EXPECT_THAT(other.restore(), all_fail_with(ErrorCode::bad_checkpoint, "use another folder"));
-  EXPECT_THAT(other.save(20), all_fail_with(ErrorCode::invalid_argument, "after `restore`"));
+  EXPECT_THAT(other.save(20), all_fail_with(ErrorCode::bad_checkpoint, "use another folder"));
   Job(2, options_).expect_to_resume_from(10);
 }
 
@@ -380,9 +380,11 @@ TEST_F(InAFolder, OneTornOrMissingFileFailsEveryMember) {
 }
 
 TEST_F(InAFolder, ASaveFailsIfTheFolderIsNotShared) {
-  Job job(2, [&](Rank rank) { return CheckpointOptions{folder_.path() / std::to_string(rank)}; });
+  Job job(2, [&](Rank rank) {
+    return CheckpointOptions{folder_.path() / std::to_string(rank), "a test"};
+  });
   EXPECT_THAT(job.restore(), all_succeed());
-  EXPECT_THAT(job.save(10), all_fail_with(ErrorCode::bad_checkpoint, "all hosts must share"));
+  EXPECT_THAT(job.save(10), all_fail_with(ErrorCode::save_skipped, "all hosts must share"));
   job.expect_to_resume_from(0);
 }
 
@@ -395,7 +397,7 @@ TEST_F(InAFolder, AFailedWriteCostsOnlyThatCheckpoint) {
 
   fs::remove(link);
   std::ofstream(link) << "no folder";
-  EXPECT_THAT(job.save(20), all_fail_with(ErrorCode::bad_checkpoint, "rank 3: cannot make"));
+  EXPECT_THAT(job.save(20), all_fail_with(ErrorCode::save_skipped, "rank 3: cannot make"));
   EXPECT_EQ(attempts(), 1);
   fs::remove(link);
   fs::create_directory_symlink(options_.folder, link);

@@ -19,7 +19,6 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 using testing::Each;
-using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
@@ -88,7 +87,7 @@ class Trial {
 
     const bool is_contested = has_second_run && run_beside(dice() % 4);
     if (is_alone) {
-      EXPECT_THAT(said(log_, "bad_checkpoint"), IsEmpty());
+      EXPECT_THAT(refusals(), IsEmpty());
     }
     if (is_retired) await_end(other());
     job_.signal(victim_, SIGCONT);
@@ -109,7 +108,7 @@ class Trial {
     ASSERT_EQ(said(next_job, "saved").size(), 1);
     EXPECT_EQ(std::distance(fs::directory_iterator(path_), {}), 1);
     EXPECT_THAT(said(log_, "wrong"), IsEmpty());
-    EXPECT_THAT(said(log_, "bad_checkpoint"), Each(HasSubstr("another run")));
+    EXPECT_THAT(refusals(), Each(HasSubstr("another run")));
 
     const std::string last = said(next_job, "restored").at(0);
     const auto leads_to_finish = [&](const std::string& history) {
@@ -130,6 +129,13 @@ class Trial {
 
  private:
   [[nodiscard]] Rank other() const { return 1 - victim_; }
+
+  [[nodiscard]] std::vector<std::string> refusals() const {
+    std::vector<std::string> all;
+    for (const char* code : {"bad_checkpoint", "try_again", "save_skipped"})
+      std::ranges::copy(said(log_, code), std::back_inserter(all));
+    return all;
+  }
 
   std::string run(const char* letter, const char* saves, const char* end) {
     std::string output =
@@ -197,29 +203,6 @@ TEST_P(AtEveryFileOperation, NoConfirmedStepIsLost) {
     EXPECT_THAT(verbs, testing::IsSupersetOf({"list", "open", "flush", "rename",
                                               phase == Phase::finish ? "remove" : "write"}));
   }
-}
-
-TEST(DefaultSubject, KeepsAnotherProgramOut) {
-  const TemporaryFolder folder;
-  const fs::path other = folder.path() / "other";
-  fs::create_symlink(SAVER_PROGRAM, other);
-  const std::string path = folder.path() / "run";
-  launch::run_command({"env", "LANDFALL_SIZE=1", SAVER_PROGRAM, path, "A", "2", "stay"});
-  EXPECT_THAT(launch::run_command({"env", "LANDFALL_SIZE=1", other, path, "B", "1", "finish"}),
-              HasSubstr(R"(of "checkpoint_saver", and this job is "other")"));
-
-  // Rank 1 goes on alone, under the name of rank 0.
-  launch::LocalJob job({.ranks = 2, .output = launch::Output::captured});
-  job.start_keeper(LANDFALL_COMMAND);
-  job.start(0, {SAVER_PROGRAM, path, "C", "1", "stay", std::to_string(SIGKILL), "22"});
-  job.start(1, {other, path, "C", "1", "stay"});
-  EXPECT_EQ(job.wait(0, patience).value().signal, SIGKILL);
-  job.retire({0});
-  EXPECT_TRUE(job.wait(1, patience).value().ok());
-  EXPECT_THAT(
-      said(launch::run_command({"env", "LANDFALL_SIZE=1", SAVER_PROGRAM, path, "D", "0", "stay"}),
-           "restored"),
-      ElementsAre("1AAC"));
 }
 
 }  // namespace

@@ -70,6 +70,7 @@ int __real_open(const char*, int, ...);
 ssize_t __real_read(int, void*, size_t);
 ssize_t __real_write(int, const void*, size_t);
 int __real_fsync(int);
+int __real_close(int);
 int __real_rename(const char*, const char*);
 
 int __wrap_open(const char* path, int flags, mode_t mode) {
@@ -82,6 +83,12 @@ ssize_t __wrap_write(int file, const void* bytes, size_t size) {
   return may("write", file) ? __real_write(file, bytes, size) : -1;
 }
 int __wrap_fsync(int file) { return may("flush", file) ? __real_fsync(file) : -1; }
+/// Only that of a file which was written counts. As on Linux, a failure closes the file too.
+int __wrap_close(int file) {
+  const bool fails =
+      is_hooked && (fcntl(file, F_GETFL) & O_ACCMODE) == O_WRONLY && !may("close", file);
+  return __real_close(file) != 0 || fails ? -1 : 0;
+}
 int __wrap_rename(const char* from, const char* to) {
   return may("rename", AT_FDCWD, from) ? __real_rename(from, to) : -1;
 }

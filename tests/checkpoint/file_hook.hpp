@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cerrno>
 #include <functional>
+#include <set>
 #include <string>
 
 namespace landfall::test {
@@ -13,5 +15,12 @@ class FileHook {
   FileHook(const FileHook&) = delete;
   ~FileHook();
 };
+
+/// For a `FileHook` that fails these kinds of operation, which it also does for root.
+inline auto refusing(std::set<std::string> verbs, int number = EACCES) {
+  return [verbs = std::move(verbs), number](const std::string& operation) {
+    return verbs.contains(operation.substr(0, operation.find(' '))) ? number : 0;
+  };
+}
 
 }  // namespace landfall::test

@@ -1,4 +1,4 @@
-// What users, other runs and earlier releases can do to a job's folder.
+// What users and other runs can do to a job's folder.
 #include <fstream>
 #include <future>
 
@@ -8,28 +8,15 @@
 namespace landfall::test::saving {
 namespace {
 
-auto all_refuse(const std::string& words) {
-  return all_fail_with(ErrorCode::bad_checkpoint, words);
-}
-
-std::set<fs::path> files_below(const fs::path& folder) {
-  return {fs::recursive_directory_iterator(folder), {}};
-}
-
-/// For a `FileHook` that refuses these kinds of operation, which it also does for root.
-auto refusing(std::set<std::string> verbs) {
-  return [verbs = std::move(verbs)](const std::string& operation) {
-    return verbs.contains(operation.substr(0, operation.find(' '))) ? EACCES : 0;
-  };
-}
-
 TEST_F(InAFolder, ASaveByTheLeaderAloneFailsIfTheFolderIsNotShared) {
-  Job job(2, [&](Rank rank) { return CheckpointOptions{folder_.path() / std::to_string(rank)}; });
+  Job job(2, [&](Rank rank) {
+    return CheckpointOptions{folder_.path() / std::to_string(rank), "a test"};
+  });
   EXPECT_THAT(job.restore(), all_succeed());
   EXPECT_THAT(job.errors_of([&](Rank rank, auto done) {
     job.members.at(rank).save(1, std::vector<SavedBlock>(rank == 0 ? 1 : 0), done);
   }),
-              all_refuse("rank 1: all hosts must share"));
+              all_skip("rank 1: all hosts must share"));
 }
 
 TEST_F(InAFolder, ASaveFailsIfTheLeaderDoesNotSeeAPart) {
@@ -40,7 +27,7 @@ TEST_F(InAFolder, ASaveFailsIfTheLeaderDoesNotSeeAPart) {
       fs::remove(operation.substr(operation.find('/')));
     return 0;
   });
-  EXPECT_THAT(job.save(20), all_refuse("all hosts must share"));
+  EXPECT_THAT(job.save(20), all_skip("all hosts must share"));
   Job(2, options_).expect_to_resume_from(10);
 }
 
@@ -66,7 +53,7 @@ TEST_F(InAFolder, AllMembersMustSeeTheSameCheckpoint) {
       Job job(5, [&](Rank rank) {
         return rank == odd ? CheckpointOptions{folder_.path() / own, options_.subject} : options_;
       });
-      EXPECT_THAT(job.restore(), all_refuse(", and rank " + std::to_string(odd) + " sees"));
+      EXPECT_THAT(job.restore(), all_try_again(", and rank " + std::to_string(odd) + " sees"));
     }
   }
 }
@@ -211,19 +198,6 @@ TEST_F(InAFolder, ListingsThatMissTheCheckpointOfAChangingFolderAreRepeated) {
   Job(1, options_).expect_to_resume_from(10);
 }
 
-TEST_F(InAFolder, AMissingOrDamagedSealIsNamedAndTheJobMayStartAgain) {
-  Job(2, options_).start_and_save(10);
-  for (const bool is_missing : {true, false}) {
-    is_missing ? static_cast<void>(fs::remove(file("sealed")))
-               : fs::resize_file(file("sealed"), 70);
-    Job job(2, options_);
-    EXPECT_THAT(job.restore(), all_refuse("/sealed is "));
-    EXPECT_THAT(job.save(5), all_succeed());
-    Job(2, options_).expect_to_resume_from(5);
-    ASSERT_EQ(attempts(), 1);
-  }
-}
-
 TEST_F(InAFolder, AMissingSealNeverGivesTheCheckpointBefore) {
   Job job(2, options_);
   job.start_and_save(10);
@@ -258,7 +232,7 @@ TEST_F(InAFolder, AnOlderCheckpointWhoseSealCannotBeReadIsNamedAndKept) {
   job.start_and_save(10);
   EXPECT_THAT(job.save(20), all_succeed());
   fs::copy(backup.folder, options_.folder, fs::copy_options::recursive);
-  EXPECT_THAT(Job(2, options_).restore(), all_refuse("cannot read"));
+  EXPECT_THAT(Job(2, options_).restore(), all_try_again("cannot read"));
   EXPECT_THAT(job.save(30), all_succeed());
   EXPECT_EQ(attempts(), 2);
 }
@@ -277,7 +251,9 @@ TEST_F(InAFolder, ABackupThatHasOnlyTheDraftOfALaterSaveIsNotFresh) {
   fs::remove(draft / "sealed");
   Job job(2, options_);
   EXPECT_THAT(job.restore(), all_refuse("the checkpoint before it is missing"));
-  EXPECT_THAT(job.save(1), all_succeed());
+  EXPECT_THAT(job.save(1), all_refuse("the checkpoint before it is missing"));
+  fs::remove_all(draft);
+  job.start_and_save(1);
   Job(2, options_).expect_to_resume_from(1);
 }
 
@@ -340,7 +316,7 @@ TEST_F(InAFolder, FinishFailsWhileACheckpointIsLeftAndThatIsTheNewest) {
   {
     const FileHook hook(file("").parent_path(), refusing({"remove", "rename"}));
     EXPECT_THAT(job.save(20), all_succeed());
-    EXPECT_THAT(job.finish(), all_refuse("Permission denied"));
+    EXPECT_THAT(job.finish(), all_try_again("Permission denied"));
     Job(2, options_).expect_to_resume_from(20);
   }
   job.replace(0);
@@ -395,70 +371,6 @@ TEST_F(InAFolder, WhatAnEndedSaveHasLeftGoesBeforeTheNextOneWrites) {
   });
   EXPECT_THAT(next.save(30), all_succeed());
   EXPECT_EQ(while_writing, 2);
-}
-
-/// Release 0.4 wrote these, with two parts of one block of 100 bytes.
-struct Released {
-  const char* name;
-  const char* subject;
-  std::uint64_t step;
-};
-
-TEST_F(InAFolder, WhatTheLastReleaseWroteOpensWhole) {
-  for (const Released& old : {Released{"no-subject", "", 3},
-                              {"killed-in-first-save", "survey 7", 0},
-                              {"killed-in-save", "survey 7", 2},
-                              {"killed-twice", "", 1},
-                              {"killed-after-seal", "survey 7", 3}}) {
-    SCOPED_TRACE(old.name);
-    options_ = {folder_.path() / old.name, old.subject};
-    fs::copy(fs::path(RELEASED_FILES "/release-0.4") / old.name, options_.folder,
-             fs::copy_options::recursive);
-    Job job(2, options_);
-    for (const auto& [rank, restored] : job.on_all<Restored>([&](Rank own, auto then) {
-           job.members.at(own).restore(job.views[own], {own}, then);
-         })) {
-      ASSERT_TRUE(restored.ok()) << restored.error.message;
-      EXPECT_EQ(restored.step, old.step);
-      ASSERT_EQ(restored.blocks.size(), old.step > 0 ? 1 : 0);
-      std::string text = std::to_string(old.step) + '/' + std::to_string(rank) + "/0";
-      text.resize(100, static_cast<char>('a' + old.step + rank));
-      for (const RestoredBlock& block : restored.blocks)
-        EXPECT_TRUE(std::ranges::equal(block.bytes.as<char>(), text));
-    }
-    EXPECT_THAT(job.save(10), all_succeed());
-    EXPECT_EQ(attempts(), 1);
-    Job(3, options_).expect_to_resume_from(10);
-  }
-}
-
-TEST_F(InAFolder, ASealThatIsMissingFromTheLastReleasesFolderIsNamed) {
-  options_ = {folder_.path() / "copy"};
-  fs::copy(RELEASED_FILES "/release-0.4/no-subject", options_.folder, fs::copy_options::recursive);
-  fs::remove(file("sealed"));
-  EXPECT_THAT(Job(2, options_).restore(), all_refuse("sealed is missing"));
-  // That release's `finish`, if it was killed, leaves just what an incomplete copy has.
-  EXPECT_THAT(Job(2, CheckpointOptions{RELEASED_FILES "/release-0.4/killed-in-finish"}).restore(),
-              all_refuse("or remove its folder"));
-}
-
-TEST_F(InAFolder, BackupsOfTwoHistoriesOfTheLastReleaseAreRefusedAndKept) {
-  const fs::path released = RELEASED_FILES "/release-0.4";
-  const std::string other = "checkpoint-1-212f032efb51c434";
-  options_ = {folder_.path() / "merged"};
-  fs::copy(released / "no-subject", options_.folder, fs::copy_options::recursive);
-  for (const bool is_upgraded : {false, true}) {
-    if (is_upgraded) {
-      Job job(2, options_);
-      job.on_all<Restored>(
-          [&](Rank own, auto then) { job.members.at(own).restore(job.views[own], {own}, then); });
-      EXPECT_THAT(job.save(10), all_succeed());
-    }
-    fs::copy(released / "killed-twice" / other, fs::path(options_.folder) / other);
-    EXPECT_THAT(Job(2, options_).restore(), all_refuse("two jobs that began apart"));
-    EXPECT_EQ(attempts(), 2);
-    fs::remove_all(fs::path(options_.folder) / other);
-  }
 }
 
 // The hook stands for the sticky bit, which does not bind root.

@@ -140,20 +140,6 @@ TEST_F(Format, AnotherSubjectIsRefused) {
       is_refused_with(R"(of "survey 7", and this job is "survey\n8")"));
 }
 
-TEST(DefaultSubject, IsTheSameWhicheverRanksAreLeft) {
-  const auto subject_of = [](const std::vector<std::string>& names) {
-    Programs all;
-    for (const std::string& name : names) all = Programs::merge(all, Programs(name));
-    return Subject{all.text(), true};
-  };
-  const Subject whole = subject_of({"master", "worker", "worker"});
-  EXPECT_TRUE(whole.matches(subject_of({"worker"}).text));
-  EXPECT_TRUE(subject_of({"worker", "worker"}).matches(whole.text));
-  EXPECT_FALSE(subject_of({"other", "worker"}).matches(whole.text));
-  EXPECT_FALSE(subject_of({"work"}).matches(whole.text));
-  EXPECT_FALSE(Subject{"worker"}.matches(whole.text));
-}
-
 TEST_F(Format, RemovingSparesNewerCheckpointsAndTheUsersFiles) {
   write_whole(label);
   write_whole(later);

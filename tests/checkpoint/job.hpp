@@ -28,6 +28,20 @@ inline auto all_fail_with(ErrorCode code, const std::string& words) {
   return Each(AllOf(Field(&Error::code, code), Field(&Error::message, HasSubstr(words))));
 }
 
+inline auto all_refuse(const std::string& words) {
+  return all_fail_with(ErrorCode::bad_checkpoint, words);
+}
+inline auto all_skip(const std::string& words) {
+  return all_fail_with(ErrorCode::save_skipped, words);
+}
+inline auto all_try_again(const std::string& words) {
+  return all_fail_with(ErrorCode::try_again, words);
+}
+
+inline std::set<fs::path> files_below(const fs::path& folder) {
+  return {fs::recursive_directory_iterator(folder), {}};
+}
+
 /// A job in this process, whose members make each call together.
 class Job {
  public:

@@ -17,7 +17,7 @@ class Members {
  public:
   explicit Members(std::span<const std::byte> script) : script_(script) {
     nodes_.start_keeper();
-    const CheckpointOptions options{script_.one_in(2) ? nodes_.job_dir() / "saved" : ""};
+    const CheckpointOptions options{script_.one_in(2) ? nodes_.job_dir() / "saved" : "", "fuzzing"};
     for (Rank rank = 0; rank < ranks; ++rank) members_.try_emplace(rank, nodes_[rank], options);
   }
 

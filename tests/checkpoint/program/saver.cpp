@@ -69,7 +69,7 @@ int main(int argc, char** argv) try {
 
   ThreadPool pool(1, WorkerClass::normal);
   const Node node = Node::join(Options::from_environment(), pool);
-  Checkpoints checkpoints(node, {.folder = words[0]});
+  Checkpoints checkpoints(node, {.folder = words[0], .subject = "a test"});
   for (;;) {
     const auto [error, view] =
         block_on<NextView>([&](auto then) { node.next_view(std::move(then)); });

@@ -1,24 +1,20 @@
 #!/usr/bin/env bash
-# checkpoints.md, "until then, the previous checkpoint is kept": a model-made test. A backup has only the files of the
-# confirmed step 9, as a draft (control: as a checkpoint with a damaged part). `restore` fails, and the program starts
-# from its beginning. It is killed in its first save. No save has succeeded, so step 9 must still be there.
-# Known issue: no save had succeeded, and step 9 is deleted
+# "A run never saves over what it could not read": a model-made test. A backup has only the files of the confirmed step 1,
+# or 9, as a draft (control: as a checkpoint with a damaged part). `restore` fails, and the program starts from its
+# beginning. The files must stay as they are.
 source "$(dirname "$0")/../saves/lib.sh"
 build ../saves/saver
-build_disk_fault
-LANDFALL_SIZE=1 ./saver folder=run to=9 >first.log 2>&1 && mkdir shared || broken "the first job failed"
-saved=$(echo run/checkpoint-9-*)
-copy=shared/checkpoint-0-${saved##*-}
-! control || copy=shared/${saved##*/}
-cp -a "$saved" "$copy"
-! control || truncate -s 10 "$copy/part-0"
-touch hold.1
-fault 0 kill flush 2
-LANDFALL_RANK=0 LANDFALL_SIZE=1 "${faulty[@]}" ./saver "folder=$work/shared" to=1 anyway=1 hold=hold >log 2>&1 &
-expect log 'waits before 1'
-touch armed && rm hold.1
-wait $! 2>/dev/null
-has log 'restore failed: bad_checkpoint' && has log 'begins step 1' && [[ -e armed.fired ]] && ! has log 'saved step' ||
-  broken "the job was not killed in its first save"
-[[ -d $copy ]] || bug "no save had succeeded, and step 9 is deleted"
-holds "step 9 is kept"
+export LANDFALL_SIZE=1
+for step in 1 9; do
+  rm -rf shared && ./saver folder=run to=$step >first.log 2>&1 && mkdir shared || broken "the first job failed"
+  saved=$(echo run/checkpoint-$step-*)
+  copy=shared/checkpoint-0-${saved##*-}
+  ! control || copy=shared/${saved##*/}
+  cp -a "$saved" "$copy"
+  ! control || truncate -s 10 "$copy/part-0"
+  before=$(contents shared)
+  ./saver "folder=$work/shared" to=1 finish=1 anyway=1 >log 2>&1
+  [[ $(contents shared) == "$before" ]] || bug "the job $(restored log | cut -c 1-40), and step $step is deleted"
+  was_refused log || bug "$(last log 'saved|failed|finished')"
+done
+holds "steps 1 and 9 are kept"

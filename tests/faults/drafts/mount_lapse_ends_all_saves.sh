@@ -17,7 +17,7 @@ leader=$(pid_of log 0)
 expect "/proc/$leader/status" '^State:.T'
 umount -l shared || broken "cannot unmount"
 kill -CONT "$leader"
-expect log "save $step failed: bad_checkpoint"
+expect log "save $step failed: save_skipped"
 mount --bind disk shared || broken "cannot mount again"
 rm hold.$((step + 1))
 expect log 'waits before 5'

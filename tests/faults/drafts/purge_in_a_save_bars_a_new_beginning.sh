@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# checkpoints#the-calls ("start from the beginning: the next save then takes its place"): a model-made test. The only job's
-# folder is emptied in its third save (control: just before it). A rank is then killed, and `restore` fails. The program
-# starts from its beginning, and must be able to save and finish.
+# checkpoints#the-calls: a model-made test. The only job's folder is emptied in its third save (control: just before it).
+# A rank is then killed, and `restore` fails. That looks as if another run had finished, so the job must save nothing
+# more. The same command must then begin again, save and finish, with no step by hand.
 source "$(dirname "$0")/../saves/lib.sh"
 build ../saves/saver
 build_disk_fault
@@ -23,5 +23,8 @@ kill -KILL "$(pid_of log 2)"
 expect log 'restore failed: bad_checkpoint'
 rm hold.4
 within 30 gone "$job" || broken "the job did not end"
-has log 'saved step 5' && has log ': finished' && holds "the job began again, saved and finished"
-bug "after a new beginning, $(last log 'save . failed')"
+! has log 'saved step [345]|: finished' || bug "after the purge, the job $(last log 'saved step|: finished')"
+run next.log -n 3 -- ./saver "folder=$work/shared/run" to=5 finish=1
+has next.log 'restored fresh' && has next.log 'saved step 5' && has next.log ': finished' &&
+  holds "the job saved nothing more, and the next began again, saved and finished"
+bug "in the next job, $(last next.log failed)"

@@ -2,12 +2,11 @@
 # K6, and checkpoints.md on two runs: a model-made test. A killed first save has left a draft. A twin is stopped as it
 # deletes that. Another run saves and finishes (control: it only saves). The twin wakes, and is told that it has lost the
 # folder. Its later saves must fail too.
-# Known issue: the twin was refused the folder, and then saved
 source "$(dirname "$0")/../saves/lib.sh"
 build ../saves/saver
 build_disk_fault
 touch armed
-fault 0 kill flush 1
+fault 0 kill flush 2  # The first flush is that of the start file.
 LANDFALL_RANK=0 LANDFALL_SIZE=1 "${faulty[@]}" ./saver "folder=$work/shared" to=1 >killed.log 2>&1 &
 wait $! 2>/dev/null
 rm armed.fired

@@ -372,7 +372,7 @@ def check_history() -> None:
         may_be_lost = job.fields["kept"] == "memory" and len(lost_hosts) > 1
         rule(
             "K2 a checkpoint outlives one host",
-            done.fields["code"] != "bad_checkpoint" or may_be_lost,
+            done.fields["code"] not in ("bad_checkpoint", "try_again") or may_be_lost,
             post,
             done,
         )

@@ -389,7 +389,7 @@ bool save(const View& view, Checkpoints& checkpoints, u64 step, const std::vecto
   const auto done = [&](Completion result) {
     end(id, result.error, "delivery=%d", int(result.delivery));
     if (result.ok()) note("%s", "saved"), trap(after_save);
-    tally.take(result.ok() || result.error.code == ErrorCode::bad_checkpoint ||
+    tally.take(result.ok() || result.error.code == ErrorCode::save_skipped ||
                result.error.code == ErrorCode::no_keeper);
   };
   std::vector<std::shared_ptr<Words>> kept;

@@ -37,7 +37,7 @@ void leave_early(const Node& node) {
 // Part 0 is the state, and part 1 a preview that only a viewer reads. With kill=1, the first
 // process of rank 1 dies after the last save.
 void save_a_preview(const Node& node) {
-  Checkpoints checkpoints(node, {.folder = text("folder")});
+  Checkpoints checkpoints(node, {.folder = text("folder"), .subject = "habits"});
   in_views(node, [&](const View& view) {
     const Restored restored = restore(checkpoints, view, {0});
     if (restored.state == Restored::State::fresh) {

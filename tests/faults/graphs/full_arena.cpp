@@ -14,7 +14,7 @@ View next_view_of(const Node& node) {
 
 void save_and_finish(const Node& node, const char* folder) {
   const std::vector<char> block(1 << 20);
-  Checkpoints checkpoints(node, {.folder = folder});
+  Checkpoints checkpoints(node, {.folder = folder, .subject = "arena"});
   const View view = next_view_of(node);
   block_on<Restored>([&](auto then) { checkpoints.restore(view, {}, std::move(then)); });
   for (std::uint64_t step = 1; step <= 3; ++step) {

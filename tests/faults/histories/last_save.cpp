@@ -10,7 +10,7 @@ int main() {
   ThreadPool pool(1);
   const Node node = Node::join(Options::from_environment(), pool);
   const std::vector<char> block(1000);
-  Checkpoints checkpoints(node, {.folder = "saves"});
+  Checkpoints checkpoints(node, {.folder = "saves", .subject = "last save"});
   const View view = block_on<NextView>([&](auto then) { node.next_view(std::move(then)); }).view;
   const auto restored =
       block_on<Restored>([&](auto then) { checkpoints.restore(view, {}, std::move(then)); });

@@ -99,9 +99,8 @@ for when, saver, step in saved:
 for _, life, words in lines["restored"] + lines["saved"] + lines["finished"]:
     text = " ".join(words)
     is_excused = "keeper" in text or (has_rival and "another run" in text)
-    rule(
-        words[1] not in ("bad_checkpoint", "invalid_argument") or is_excused, f"life {life}: {text}"
-    )
+    failures = ("bad_checkpoint", "try_again", "save_skipped", "invalid_argument")
+    rule(words[1] not in failures or is_excused, f"life {life}: {text}")
 rule(has_rival or done, "nobody finished")
 rule(has_rival or not done or not glob.glob("saves/checkpoint-[1-9]*"), "finish left a checkpoint")
 failed = {life for _, life, _ in lines["failed"]}

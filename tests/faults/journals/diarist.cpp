@@ -456,7 +456,8 @@ int main() try {
   const Node node = Node::join(Options::from_environment(), pool);
   enter("joined %u", node.rank());
   if (roll(2)) pool.cooperate([&] { return node.make_idle_wait(); });
-  Checkpoints checkpoints(node, {.folder = setting("IN_FOLDER") ? "saves" : ""});
+  Checkpoints checkpoints(node,
+                          {.folder = setting("IN_FOLDER") ? "saves" : "", .subject = "diary"});
   for (Work* work = nullptr;;) {
     const auto [error, view] =
         block_on<NextView>([&](auto then) { node.next_view(std::move(then)); });

@@ -2,7 +2,6 @@
 # checkpoints.md on two runs: a model-made test. A job is submitted twice on an empty folder. The twin restores, and then
 # makes no call until the first run has saved and finished (control: the twin is ended). Its saves must fail, so that the
 # next job starts afresh.
-# Known issue: after the first run had finished, the twin saved
 source "$(dirname "$0")/../saves/lib.sh"
 build ../saves/saver
 touch twin.1

@@ -11,7 +11,7 @@ ranks = job.start()
 for call in ("view", "restore", "save 100"): must(ranks, call)
 keeper.kill()
 if not CONTROL:
-    need(together(ranks, "save 200")[0].startswith("bad_checkpoint"), "the save did not fail")
+    need(together(ranks, "save 200")[0].startswith("save_skipped"), "the save did not fail")
 answer = together(ranks, "restore", 30)[0]
 if not answer.startswith("bad_checkpoint"):
     job.keeper()

@@ -58,7 +58,8 @@ int main(int argc, char** argv) try {
   const Node node = Node::join(Options::from_environment(), pool);
   say("joined as " + to_string(node.rank()) + " of " + to_string(node.size()));
   Checkpoints checkpoints(
-      node, {.folder = argv[1], .subject = std::getenv("SUBJECT") ? std::getenv("SUBJECT") : ""});
+      node, {.folder = argv[1],
+             .subject = std::getenv("SUBJECT") ? std::getenv("SUBJECT") : "particles"});
   for (;;) {
     const auto [error, view] =
         block_on<NextView>([&](auto then) { node.next_view(std::move(then)); });

@@ -80,7 +80,8 @@ for life in glob.glob("life-*"):
             if one.kind == "v":
                 one.view = view
             check("right bytes", one.code != "ok" or row[3] == "1", one)
-            check("K1 kept", one.kind != "l" or one.code != "bad_checkpoint", line)
+            is_kept = one.code not in ("bad_checkpoint", "try_again")
+            check("K1 kept", one.kind != "l" or is_kept, line)
             check("V7 last resort", one.code != "replaced" or life in harmed, one)
             check("no misuse", one.code not in ("invalid_argument", "too_large", "no_room"), line)
             if one.kind in "snrg" and one.code != "ok":

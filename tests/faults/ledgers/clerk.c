@@ -72,7 +72,8 @@ static void end(request* over, const landfall_completion* done, int good, u64 va
   note("done %lu %s %d %d %lu %.200s", over->id, landfall_code_name(done->code), done->delivery,
        good, value, done->message);
   if (over->kind != 'p') {
-    has_failed |= done->code != landfall_ok && done->code != landfall_bad_checkpoint;
+    has_failed |= done->code != landfall_ok && done->code != landfall_bad_checkpoint &&
+                  done->code != landfall_save_skipped;
     must_leave |= done->code == landfall_replaced;
     sem_post(&ended);
   }

@@ -67,14 +67,14 @@ void solve(const Node& node, const View& view, Checkpoints& checkpoints) {
 
 void plain(const Node& node) {
   if (!text("term_ms").empty()) std::signal(SIGTERM, [](int) { is_told_to_end = 1; });
-  Checkpoints checkpoints(node, {.folder = text("folder")});
+  Checkpoints checkpoints(node, {.folder = text("folder"), .subject = "solver"});
   in_views(node, [&](const View& view) { solve(node, view, checkpoints); });
 }
 
 // Saves once, with a callback only if `callback` is set, and then drains.
 void unheard(const Node& node) {
   static const std::uint64_t value[1]{};
-  Checkpoints checkpoints(node, {.folder = text("folder")});
+  Checkpoints checkpoints(node, {.folder = text("folder"), .subject = "solver"});
   in_views(node, [&](const View& view) {
     block_on<Restored>([&](auto then) { checkpoints.restore(view, {self}, std::move(then)); });
     Callback callback;
@@ -91,7 +91,7 @@ void unheard(const Node& node) {
 // Posts 40 saves without waiting, between allreduces, with steps that fall and repeat. Then it goes
 // back to the last one in the same view, and in the next.
 void overlap(const Node& node) {
-  Checkpoints checkpoints(node, {.folder = text("folder")});
+  Checkpoints checkpoints(node, {.folder = text("folder"), .subject = "solver"});
   static std::vector<std::vector<std::uint64_t>> states;
   const auto check = [&](const View& view) {
     const Rank other = (self + 1) % node.size();

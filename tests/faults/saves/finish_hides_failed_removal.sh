@@ -9,7 +9,7 @@ expect first.log 'saved step 3' 1
 install -d -o 65534 run && cp -r backup/. run
 control && chown -R 65534 run
 run_as_user second.log -n 2 -- ./saver "folder=$work/run" to=6 finish=1
-! control && has second.log 'failed: bad_checkpoint' && holds "$(first second.log failed)"
+! control && has second.log 'failed: try_again' && holds "$(first second.log failed)"
 expect second.log 'restored step 3' 1 && expect second.log ': finished' 1
 run_as_user third.log -n 2 -- ./saver "folder=$work/run"
 [[ $(restored third.log) == 'restored fresh' ]] && holds "the next job started afresh"

@@ -40,3 +40,9 @@ run_as_user() {
   LD_LIBRARY_PATH=$work TMPDIR=$work/tmp timeout -k 2 40 setpriv --reuid 65534 --regid 65534 --clear-groups \
     ./landfall run "${@:2}" >"$1" 2>&1
 }
+
+# The names and checksums of all that is below a folder.
+contents() { (cd "$1" && find . | sort && find . -type f -exec cksum {} + | sort); }
+
+# Whether a job that went on after a failed restore had every save and finish refused.
+was_refused() { has "$1" 'restore failed' && has "$1" 'save . failed: .*until .restore. has succeeded' && ! has "$1" 'saved step|: finished'; }

@@ -30,8 +30,7 @@ int main(int argc, char** argv) {
           std::this_thread::sleep_for(std::chrono::microseconds(step * 397 % 10000));
           if (truncates && ftruncate(file, 0) != 0) _exit(2);
         }).error;
-    if (error && error.code != ErrorCode::invalid_argument &&
-        error.code != ErrorCode::bad_checkpoint)
+    if (error && error.code != ErrorCode::invalid_argument && error.code != ErrorCode::save_skipped)
       return 2;
     ++(error ? refused : saved);
     std::cout << saved << " saved and " << refused << " refused" << std::endl;

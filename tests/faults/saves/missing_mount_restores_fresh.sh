@@ -10,7 +10,7 @@ control && own_disk none || own_disk 0
 run second.log -n 2 -- "${apart[@]}" ./saver "folder=$work/shared/run"
 case $(restored second.log) in
   'restored step 3') holds "restored step 3" ;;
-  'restore failed: bad_checkpoint'*) control && broken "refused" || holds "$(restored second.log)" ;;
+  'restore failed: try_again'*) control && broken "refused" || holds "$(restored second.log)" ;;
   restored*) bug "step 3 was confirmed and rank 1 sees it, but both ranks $(restored second.log)" ;;
 esac
 broken "no restore"

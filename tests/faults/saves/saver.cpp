@@ -1,16 +1,21 @@
 // The recovery loop of docs/checkpoints.md. It saves the steps after the restored one up to `to`,
 // checks every restored byte, and prints each outcome. Arguments are NAME=VALUE:
-//   folder, subject   The options of Checkpoints
-//   parts, blocks, bytes   The state: parts (default: one a rank), blocks in a part, bytes in a
-//   block all=1      Every rank restores every part finish=1   Calls finish at the end anyway=1
-//   Starts from the beginning if restore fails empty=S    Step S has no blocks chdir=DIR  Changes
-//   to DIR after step 1 fork=HOW   Forks while a save is pending; the children call `exit` or
-//   `_exit` hold=PATH  Waits before step S while PATH.S exists, and so for PATH.finish and PATH.end
+//
+//   folder, subject       The options of Checkpoints. The subject is the program's name by default
+//   parts, blocks, bytes  Parts (default: one a rank), blocks in a part, and bytes in a block
+//   all=1                 Every rank restores every part
+//   finish=1              Calls finish at the end
+//   anyway=1              Starts from the beginning if restore fails
+//   empty=S               Step S has no blocks
+//   chdir=DIR             Changes to DIR after step 1
+//   fork=HOW              Forks while a save is pending; the children call `exit` or `_exit`
+//   hold=PATH             Waits before step S while PATH.S exists, and so for finish and end
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
 #include <atomic>
+#include <cerrno>
 #include <cstdlib>
 #include <landfall/landfall.hpp>
 #include <map>
@@ -39,7 +44,9 @@ void say(const std::string& text) {
 bool failed(const std::string& call, const Error& error) {
   if (!error) return false;
   say(call + " failed: " + std::string(name_of(error.code)) + ": " + error.message);
-  if (error.code == ErrorCode::bad_checkpoint || error.code == ErrorCode::invalid_argument)
+  if (error.code == ErrorCode::bad_checkpoint || error.code == ErrorCode::invalid_argument ||
+      error.code == ErrorCode::try_again || error.code == ErrorCode::save_skipped ||
+      (error.code == ErrorCode::no_keeper && call == "finish"))
     return true;
   throw Exception(error.code, error.message);
 }
@@ -135,6 +142,7 @@ int work(const View& view, Checkpoints& checkpoints, PartId count) {
 }  // namespace
 
 int main(int argc, char** argv) try {
+  arguments["subject"] = program_invocation_short_name;
   for (const std::string word : std::span(argv + 1, argc - 1))
     arguments[word.substr(0, word.find('='))] = word.substr(word.find('=') + 1);
   ThreadPool pool;

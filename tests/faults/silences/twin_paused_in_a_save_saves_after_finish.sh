@@ -1,12 +1,11 @@
 #!/usr/bin/env bash
 # K6, and checkpoints.md on two runs: a model-made test. A twin is stopped in its first save. Another run saves and finishes.
 # The twin wakes (control: it is ended), and is told that it has lost the folder. Its later saves must fail too.
-# Known issue: the twin was refused the folder, and then saved
 source "$(dirname "$0")/../saves/lib.sh"
 build ../saves/saver
 build_disk_fault
 touch armed
-fault 0 stop flush 1
+fault 0 stop flush 2  # The first flush is that of the start file.
 LANDFALL_RANK=0 LANDFALL_SIZE=1 "${faulty[@]}" ./saver "folder=$work/shared" to=3 >twin.log 2>&1 &
 twin=$!
 within 30 grep -q ') T ' "/proc/$twin/stat" || broken "the save was not stopped"

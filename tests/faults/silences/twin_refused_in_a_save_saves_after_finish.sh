@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # K6, and checkpoints.md on two runs: a model-made test. A twin's first save is slow (control: it begins late). Another
 # run takes the folder meanwhile, and the twin is told so. That run finishes. The twin's later saves must still fail.
-# Known issue: the twin was refused the folder, and then saved
 source "$(dirname "$0")/../saves/lib.sh"
 build ../saves/saver
 export LANDFALL_SIZE=1

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of "`restore` refuses a backup that caught only a draft". A slow `tar` begins during the first save, and ends
 # after that is confirmed. A job on the backup must resume, or fail. CONTROL: `tar` begins after the save.
-# Known issue: restore gave fresh
 source "$(dirname "$0")/../saves/lib.sh"
 build ../saves/saver
 export LANDFALL_SIZE=1

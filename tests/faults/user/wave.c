@@ -280,7 +280,7 @@ static landfall_code save(share* s, long step) {
   landfall_code code = await(&g, "save");
   if (!code) say("saved %ld", step);
   if (!code && step % (SAVE * 10) == 0) report("step");
-  return code == landfall_bad_checkpoint ? landfall_ok : code;
+  return code == landfall_save_skipped ? landfall_ok : code;
 }
 
 static landfall_code restore(share* s, restoring* r) {

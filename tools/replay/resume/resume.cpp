@@ -133,11 +133,27 @@ class Resumer {
     });
     attempt.conclude(history_);
     write_trace();
-    const Error error =
-        block_on([&](Callback done) { checkpoints_.finish(std::move(done)); }).error;
-    // The report is out, and checkpoints in memory end with the job whatever the keeper says.
-    const bool is_harmless = error.code == ErrorCode::bad_checkpoint && resume_.folder.empty();
-    if (error && !is_harmless) throw Exception(error.code, error.message);
+    const Error error = insist([this] {
+      const Error failure =
+          block_on([&](Callback done) { checkpoints_.finish(std::move(done)); }).error;
+      // The report is out, and checkpoints in memory end with the job whatever the keeper says.
+      return failure.code == ErrorCode::no_keeper && resume_.folder.empty() ? Error() : failure;
+    });
+    if (error) throw Exception(error.code, error.message);
+  }
+
+  /// Repeats a call of the checkpoints for as long as the cause of its failure may pass.
+  Error insist(const std::function<Error()>& call) const {
+    constexpr int most_setbacks = 10;
+    const Clock::time_point end = Clock::now() + resume_.time_for_keeper;
+    for (int setbacks = 0;;) {
+      Error error = call();
+      const bool may_pass = (error.code == ErrorCode::try_again && ++setbacks <= most_setbacks) ||
+                            (error.code == ErrorCode::no_keeper && Clock::now() < end);
+      if (!may_pass) return error;
+      tell(fmt::format("waiting: {}", error.message));
+      std::this_thread::sleep_for(std::chrono::seconds(1));
+    }
   }
 
   /// It comes before the final commit, after which nothing is restarted. A failure waits until
@@ -168,9 +184,13 @@ class Resumer {
   /// Also sets the turn's remainder. Empty if the work is finished.
   std::optional<Resumption> restore(Layout& layout) {
     const auto read = [this](const std::vector<PartId>& images) {
-      auto restored = block_on<Restored>(
-          [&](auto then) { checkpoints_.restore(turn_->view, images, std::move(then)); });
-      if (!restored.ok()) throw Exception(restored.error.code, restored.error.message);
+      Restored restored;
+      const Error error = insist([&] {
+        restored = block_on<Restored>(
+            [&](auto then) { checkpoints_.restore(turn_->view, images, std::move(then)); });
+        return restored.error;
+      });
+      if (error) throw Exception(error.code, error.message);
       return restored;
     };
     try {
@@ -179,6 +199,7 @@ class Resumer {
       turn_->rest = remainder_of(layout, own_.rank, saved.cut());
       return Resumption{saved.cut(), saved.blocks_for(turn_->rest), saved.digest()};
     } catch (const Exception& error) {
+      // Only copies that are proved lost from memory cannot come back.
       if (error.code() != ErrorCode::bad_checkpoint || !resume_.folder.empty()) throw;
       tell(fmt::format("starting again: {}", error.what()));
     }

@@ -44,7 +44,7 @@ void Saver::run(const Remainder& rest, const Images& images, std::uint64_t diges
   }
 }
 
-/// Throws any error but `bad_checkpoint`, which costs only that checkpoint.
+/// Throws any error but `save_skipped`, which costs only that checkpoint.
 Error Saver::await(const std::function<void(Callback)>& post) {
   is_waiting_ = true;
   post([this, &scheduler = scheduler_](Completion done) {
@@ -53,7 +53,7 @@ Error Saver::await(const std::function<void(Callback)>& post) {
     scheduler.alert();
   });
   attempt_.wait_until([this] { return !is_waiting_; });
-  if (error_ && error_.code != ErrorCode::bad_checkpoint)
+  if (error_ && error_.code != ErrorCode::save_skipped)
     throw Exception(error_.code, error_.message);
   return error_;
 }
