@@ -35,7 +35,8 @@ Courier::Answerer Handover::answerer() {
 void Handover::serve() {
   std::call_once(serves_calls_, [this] {
     copies_->measure_room();
-    courier_->serve_calls(answerer());
+    courier_->serve_calls(answerer(),
+                          [self = shared_from_this()] { return encode(self->heir_.inventory()); });
   });
 }
 

@@ -45,6 +45,13 @@ std::vector<Heir::Mark> Heir::leavers() {
   return leavers_;
 }
 
+Inventory Heir::inventory() {
+  const std::scoped_lock lock(mutex_);
+  Inventory inventory{.saves_in_memory = !members_.empty(), .is_leaving = !is_taking_};
+  for (const auto& [name, image] : copies_->images()) inventory.images.push_back(name);
+  return inventory;
+}
+
 void Heir::answer(Rank source, std::span<const std::byte> question, Reply reply) {
   if (question.size() < sizeof(Heading)) return;
   const auto [ask, sender] = wire::load<Heading>(question);

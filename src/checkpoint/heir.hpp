@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "checkpoint/copies.hpp"
+#include "checkpoint/inventory.hpp"
 
 namespace landfall::checkpoint {
 
@@ -45,6 +45,7 @@ class Heir {
   /// Takes in an answer that says who is leaving. False if it is no such answer.
   bool note_leavers(std::string_view answer);
   [[nodiscard]] std::vector<Mark> leavers();
+  [[nodiscard]] Inventory inventory();
 
  private:
   [[nodiscard]] std::string list_of_leavers() const;

@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "checkpoint/failure.hpp"
+#include "checkpoint/inventory.hpp"
 
 namespace landfall::checkpoint {
 namespace {
 
-// A commit's note is the first of these and a label, or the second and an entry.
-constexpr std::string_view saved_note = "LFCKPT1 saved ";
+// A commit's note is `saved_note` and a label, or this and an entry.
 constexpr std::string_view removing_note = "LFCKPT2 removing ";
 /// Says that the work is done, and that the folder has yet to be cleared.
 constexpr std::uint64_t removing_commit = final_commit - 1;

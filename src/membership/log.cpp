@@ -50,13 +50,14 @@ bool Log::end_ranks(Entry::Kind kind, std::span<const Rank> ranks) {
   return true;
 }
 
-void Log::end(Entry entry) {
+void Log::end(Entry entry, const std::function<void(const Roster&)>& check) {
   append([&] {
     std::erase_if(entry.members, [&](const wire::Member& member) {
       const Job& job = *find(member.run);
       return job.roster()[member.rank].life != member.life ||
              (entry.kind == Entry::Kind::finish && !job.is_held(member.rank));
     });
+    if (check) check(entry.members);
     return entry.members.empty() ? std::nullopt : std::optional(entry);
   });
 }

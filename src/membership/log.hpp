@@ -32,7 +32,8 @@ class Log : public History {
   // Its two steps, for a caller that may have to repeat the second.
   [[nodiscard]] Roster processes_to_end(Entry::Kind kind, const Job& job,
                                         std::span<const Rank> ranks) const;
-  void end(Entry entry);
+  /// `check` gets the processes that are left before each offer, and may throw.
+  void end(Entry entry, const std::function<void(const Roster&)>& check = {});
   /// Says that this rank of the newest job, if it is retired, will have no further process.
   void close_vacancy(Rank rank);
 

@@ -58,6 +58,7 @@ foreach(switch ONE_WITNESS ANY_HEIR UNSURE_LEGACY)
 endforeach()
 landfall_model_test(views members_have_asked KEEP_OLD_REPORTS)
 landfall_model_test(views commit_is_kept LATE_COMMITS)
+landfall_model_test(views commit_is_in_its_view UNNAMED_VIEW)
 
 landfall_model_test(keepers holds)
 landfall_model_test(keepers holds KEEPERS=3 ENTRIES=1 DEATHS=0)

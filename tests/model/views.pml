@@ -7,7 +7,8 @@
  *
  * It checks that all ranks which are given a view of one number are given the same, with the same
  * commits before it; that no view begins while a member still works in the last; and that a commit
- * which has succeeded comes before every later view.
+ * which has succeeded comes before every later view. A rank need not wait for its commit, which may
+ * stay pending after the rank has its entry, and must still count in no other view.
  *
  * With RESTARTS=2 there is a third keeper, and ranks may see a keeper end.
  *
@@ -21,6 +22,7 @@
  *   UNSURE_LEGACY     The end of a keeper that was not sure counts too.
  *   KEEP_OLD_REPORTS  A report of readiness still counts after its view has begun.
  *   LATE_COMMITS      A commit is entered although its view is over.
+ *   UNNAMED_VIEW      A commit counts for the newest view in its rank's copy.
  * With SHOW_RESTART it fails once a restarted keeper has made a view, which shows that it can.
  */
 #include "check.pml"
@@ -42,6 +44,7 @@
 #define start_of(log, count) ((log) & (only(3 * (count)) - 1))
 
 hidden byte views_agree, members_have_asked, commit_is_kept, no_restarted_keeper_decides;
+hidden byte commit_is_in_its_view;
 hidden byte i, holders, views, view_end, commits_in_first, witnesses;
 
 /* The keeper. */
@@ -52,7 +55,7 @@ bool is_sure = true;
 byte restarts;
 byte testified; /* The witnesses whose legacy its log has covered. */
 byte ready_in[RANKS]; /* One more than the view in which the rank last reported itself ready. */
-bool commit_is_asked; /* For view 1. */
+byte commit_view; /* Of the commit that it has been asked for, or 0. */
 
 /* The ranks. Rank 0 commits once, in view 1. */
 short copy[RANKS];
@@ -87,7 +90,7 @@ inline learn(r) {
   read(copy[r], copied[r]);
   if
   :: r == 0 && is_committing && commits_in_first > 0 -> is_committing = false; has_committed = true
-  :: else
+  :: true /* Its entry is not settled yet. */
   fi;
   if
   :: has(asking, r) && views > taken[r] && has(holders, r) ->
@@ -117,7 +120,11 @@ inline report(r) {
   }
   has_heir = has_heir | (legacy[r] != 0 -> only(r) : 0);
   ready_in[r] = (has(asking, r) -> views + 1 : 0);
-  commit_is_asked = commit_is_asked || (r == 0 && is_committing && views == 1)
+#ifdef UNNAMED_VIEW
+  commit_view = (r == 0 && is_committing -> views : commit_view)
+#else
+  commit_view = (r == 0 && is_committing -> 1 : commit_view)
+#endif
 }
 
 inline begin_view() {
@@ -170,7 +177,7 @@ end:
 #else
           is_sure = true;
 #endif
-          commit_is_asked = false;
+          commit_view = 0;
           for (q : 0 .. RANKS - 1) { ready_in[q] = 0 }
        :: asking = asking | only(r)
        :: r == 0 && taken[0] == 1 && !has(asking, 0) && !has_committed -> is_committing = true
@@ -205,10 +212,11 @@ end:
           :: is_sure && has(holders, r) -> append(r + 1)
           :: is_sure && r == 0 -> begin_view()
 #ifdef LATE_COMMITS
-          :: is_sure && commit_is_asked && commits_in_first == 0 -> append(COMMIT)
+          :: is_sure && commit_view != 0 && commits_in_first == 0 -> append(COMMIT)
 #else
-          :: is_sure && commit_is_asked && commits_in_first == 0 && view_end == length &&
-             views == 1 -> append(COMMIT)
+          :: is_sure && commit_view != 0 && commit_view == views && view_end == length ->
+             check(commit_is_in_its_view, views == 1);
+             append(COMMIT)
 #endif
           :: skip
           fi
@@ -229,7 +237,7 @@ end:
           length = min(length, q);
           log = start_of(log, length);
           restarts++; is_sure = false; vouched = 0; testified = 0; has_heir = 0;
-          commit_is_asked = false;
+          commit_view = 0;
           for (q : 0 .. RANKS - 1) { ready_in[q] = 0 }
        fi;
        r = 0; q = 0; is_due = false

@@ -12,6 +12,7 @@
 #include "bootstrap/text.hpp"
 #include "cli/commands.hpp"
 #include "cli/job_argument.hpp"
+#include "cli/last_copies.hpp"
 #include "launch/job_id.hpp"
 #include "launch/shared_copy.hpp"
 #include "launch/system.hpp"
@@ -158,6 +159,11 @@ class Scribe {
     const membership::Roster going =
         log_.processes_to_end(membership::Entry::Kind::retire, newest, ranks);
     membership::require_a_witness(rpc_, log_, newest, going);
+    LastCopies copies(rpc_, log_, newest);
+    if (are_dead) copies.spare(going, are_dead);
+    const auto check = [&](const membership::Roster& rest) {
+      if (!are_dead) copies.spare(rest, are_dead);
+    };
     if (are_dead && last_commit.empty()) tell_the_keeper(membership::Request::declare_dead, named);
     // A keeper that has just started may be about to hear from the ranks.
     const Clock::time_point end =
@@ -166,7 +172,7 @@ class Scribe {
       log_.refresh();
       const bool is_vouched_for = last_commit == last_commit_of(newest);
       if (is_vouched_for) tell_the_keeper(membership::Request::excuse, named);
-      if ((is_vouched_for || last_commit.empty()) && try_to_retire(going) &&
+      if ((is_vouched_for || last_commit.empty()) && try_to_retire(going, check) &&
           (!are_dead || awaited_founders(newest, listed).empty()))
         break;
       if (Clock::now() < end) continue;
@@ -243,8 +249,9 @@ class Scribe {
     return;  // If the job needs its keeper, the entry fails and says so.
   }
 
-  bool try_to_retire(const membership::Roster& processes) try {
-    log_.end({membership::Entry::Kind::retire, processes});
+  bool try_to_retire(const membership::Roster& processes,
+                     const std::function<void(const membership::Roster&)>& check = {}) try {
+    log_.end({membership::Entry::Kind::retire, processes}, check);
     return true;
   } catch (const membership::EntryRefused&) {
     return false;

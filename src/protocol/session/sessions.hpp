@@ -74,6 +74,8 @@ class Sessions final : public Connector::Client {
     /// The answer to that rank's question of that number, if it has one.
     std::function<std::optional<std::string>(Rank, std::uint64_t)> find;
     std::function<void(Rank, std::uint64_t, std::string_view question)> take;
+    /// The answer to `Question::copies`.
+    std::function<std::string()> list;
   };
   /// They are kept until the node begins to close.
   void serve_handovers(Handovers handovers) {

@@ -66,6 +66,10 @@ wire::Letter Sessions::answer(const wire::Greeting& greeting) {
                         .purpose = greeting.purpose};
   if (greeting.purpose == Purpose::status && !is_replaced_) {
     const auto question = static_cast<wire::Question>(greeting.session);
+    if (question == wire::Question::copies) {
+      if (is_closing()) answer.verdict = Verdict::left;
+      return {answer, handovers_.list ? handovers_.list() : ""};
+    }
     if (question != wire::Question::status)
       return {answer, context_.host.answer_observer(question)};
     return {answer, context_.host.status_report(context_.reporter.snapshot())};

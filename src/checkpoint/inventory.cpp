@@ -1,0 +1,39 @@
+#include "checkpoint/inventory.hpp"
+
+#include "wire/layout.hpp"
+
+namespace landfall::checkpoint {
+namespace {
+
+/// The images' names follow it.
+struct Header {
+  std::uint32_t saves_in_memory = 0;
+  std::uint32_t is_leaving = 0;
+};
+
+}  // namespace
+
+std::optional<Label> label_in(std::string_view note) {
+  if (!note.starts_with(saved_note) || note.size() != saved_note.size() + sizeof(Label))
+    return std::nullopt;
+  return wire::load<Label>(std::as_bytes(std::span(note.substr(saved_note.size()))));
+}
+
+std::string encode(const Inventory& inventory) {
+  const Header header{inventory.saves_in_memory, inventory.is_leaving};
+  std::string bytes;
+  wire::append(bytes, wire::bytes_of(header));
+  wire::append(bytes, std::as_bytes(std::span(inventory.images)));
+  return bytes;
+}
+
+Inventory decode_inventory(std::string_view bytes) {
+  if (bytes.size() < sizeof(Header)) return {};
+  const auto header = wire::load<Header>(std::as_bytes(std::span(bytes)));
+  std::vector<ImageName> images((bytes.size() - sizeof header) / sizeof(ImageName));
+  bytes.copy(reinterpret_cast<char*>(images.data()), images.size() * sizeof(ImageName),
+             sizeof header);
+  return {header.saves_in_memory != 0, header.is_leaving != 0, std::move(images)};
+}
+
+}  // namespace landfall::checkpoint

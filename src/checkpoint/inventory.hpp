@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "checkpoint/copies.hpp"
+
+namespace landfall::checkpoint {
+
+/// The note of a save's commit is this and the label.
+inline constexpr std::string_view saved_note = "LFCKPT1 saved ";
+/// Empty if the note is of any other commit.
+std::optional<Label> label_in(std::string_view note);
+
+/// What a process tells `landfall retire` about its copies. docs/design/checkpoints.md has the
+/// format. A process that has never kept any answers with no bytes.
+struct Inventory {
+  bool saves_in_memory = false;  ///< It has restored, with no folder.
+  bool is_leaving = false;       ///< Nobody may count on its images.
+  std::vector<ImageName> images{};
+};
+
+std::string encode(const Inventory& inventory);
+Inventory decode_inventory(std::string_view bytes);
+
+}  // namespace landfall::checkpoint
