@@ -1,6 +1,5 @@
 function(landfall_compile_as_library target)
   target_include_directories(${target} PUBLIC ${PROJECT_SOURCE_DIR}/include .)
-  target_compile_definitions(${target} PRIVATE LANDFALL_IS_BEING_BUILT)
   set_target_properties(${target} PROPERTIES
     POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
 endfunction()

@@ -2,10 +2,11 @@
 
 #include <concepts>
 #include <future>
+#include <memory>
 #include <utility>
 
 #include "landfall/completion.hpp"
-#include "landfall/wait_observer.hpp"
+#include "landfall/thread_inbox.hpp"
 
 namespace landfall {
 
@@ -13,14 +14,18 @@ namespace detail {
 
 template <typename Result>
 struct Answer {
-  void operator()(Result result) { promise.set_value(std::move(result)); }
+  void operator()(Result result) {
+    promise.set_value(std::move(result));
+    token.reset();
+  }
   template <typename Blocks>
   requires std::constructible_from<Result, Completion, Blocks>
   void operator()(Completion done, Blocks blocks) {
-    promise.set_value(Result(std::move(done), std::move(blocks)));
+    (*this)(Result(std::move(done), std::move(blocks)));
   }
 
   std::promise<Result> promise;
+  std::shared_ptr<void> token;
 };
 
 }  // namespace detail
@@ -32,10 +37,11 @@ struct Answer {
 /// wait. Other threads also wait for the earlier callbacks of a queue that keeps their order.
 template <typename Result = Completion, typename Post>
 Result block_on(Post post) {
-  detail::Answer<Result> answer;
+  detail::InboxWait wait;
+  detail::Answer<Result> answer{.promise = {}, .token = wait.take_token()};
   std::future<Result> future = answer.promise.get_future();
   post(detail::Waking(std::this_thread::get_id(), std::move(answer)));
-  WaitObserver::wait_for(future);
+  wait.run_jobs();
   return future.get();
 }
 

@@ -18,15 +18,6 @@ namespace landfall {
 /// Integer sums wrap around. A NaN wins every minimum and maximum, so that it is noticed.
 enum class Reduce : std::uint8_t { sum, min, max };
 
-/// Wraps a reduction's function so that it runs on Landfall's threads, and needs no worker. It must
-/// then only compute: it may not wait, close the node or call `exit`.
-template <typename F>
-struct AtOnce {
-  explicit AtOnce(F own_function) : function(std::move(own_function)) {}
-
-  F function;
-};
-
 /// How a reduction merges two arrays, with the element type erased.
 struct LANDFALL_API Combiner {
   /// Sets `lower[i]` to the combination of `lower[i]` and `higher[i]`. A program's own function

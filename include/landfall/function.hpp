@@ -9,16 +9,29 @@
 #include <memory>
 #include <new>
 #include <thread>
-#include <tuple>
 #include <type_traits>
 #include <utility>
 
-#include "landfall/call_scope.hpp"
+#include "landfall/task_groups.hpp"
 
 namespace landfall {
 
 template <typename Signature>
 class Function;
+
+/// Wraps a callback, or a reduction's function, so that it runs on Landfall's threads and needs no
+/// worker. It must then be short: it may not wait, close the node or call `exit`. The callback of a
+/// refused post may run inside that post.
+template <typename F>
+struct AtOnce {
+  explicit AtOnce(F own_function) : function(std::move(own_function)) {}
+
+  template <typename... Args>
+  requires std::invocable<F&, Args...>
+  void operator()(Args&&... args) { function(std::forward<Args>(args)...); }
+
+  F function;
+};
 
 namespace detail {
 
@@ -34,10 +47,6 @@ template <typename Signature>
 inline constexpr bool is_nullable<std::move_only_function<Signature>> = true;
 #endif
 
-/// Whether later operations may have to wait until an argument of this type has been destroyed.
-template <typename T>
-inline constexpr bool holds_up_others = false;
-
 /// A short callable that only ends the sleep of that thread, so Landfall's threads may run it. With
 /// an empty `sleeper` it is like any other.
 template <typename F>
@@ -50,12 +59,14 @@ struct Waking : F {
 /// The `sleeper` of a callable that needs no worker, and waits for no earlier callback either. It
 /// is not empty, and no thread has it.
 inline std::thread::id any_sleeper() { return std::bit_cast<std::thread::id>(std::uintptr_t{1}); }
+/// The same for an `AtOnce`, which holds the program's code.
+inline std::thread::id no_sleeper() { return std::bit_cast<std::thread::id>(std::uintptr_t{2}); }
 
 template <typename F>
 struct Boxed {
   template <typename... Args>
   void operator()(Args&&... args) const {
-    (*callable)(std::forward<Args>(args)...);
+    TaskGroups::call(*callable, std::forward<Args>(args)...);
   }
 
   std::unique_ptr<F> callable;
@@ -70,8 +81,12 @@ std::thread::id sleeper_of(const Waking<F>& waking) {
   return waking.sleeper;
 }
 template <typename F>
-std::thread::id sleeper_of(const Boxed<Waking<F>>& boxed) {
-  return boxed.callable->sleeper;
+std::thread::id sleeper_of(const AtOnce<F>& /*callable*/) {
+  return no_sleeper();
+}
+template <typename F>
+std::thread::id sleeper_of(const Boxed<F>& boxed) {
+  return sleeper_of(*boxed.callable);
 }
 
 }  // namespace detail
@@ -93,12 +108,6 @@ class Function<void(Args...)> {
     } else {
       place(detail::Boxed<F>{std::make_unique<F>(std::move(callable))});
     }
-#ifndef LANDFALL_IS_BEING_BUILT  // Its own closures make no tasks. They only lead to the program's.
-    constexpr bool has_captures = !std::is_empty_v<F> && !std::is_pointer_v<F>;
-    if constexpr (has_captures || sizeof...(Args) > 0) {
-      if (CallScope::shares_closures() && sleeper() == std::thread::id()) share(has_captures);
-    }
-#endif
   }
 
   Function(Function&& other) noexcept { take(other); }
@@ -142,7 +151,9 @@ class Function<void(Args...)> {
 
   template <typename F>
   static constexpr Methods methods_of{
-      [](void* self, Args&&... args) { (*static_cast<F*>(self))(std::forward<Args>(args)...); },
+      [](void* self, Args&&... args) {
+        detail::TaskGroups::call(*static_cast<F*>(self), std::forward<Args>(args)...);
+      },
       [](void* self, void* target) {
         if (target != nullptr) ::new (target) F(std::move(*static_cast<F*>(self)));
         static_cast<F*>(self)->~F();
@@ -153,34 +164,6 @@ class Function<void(Args...)> {
   void place(F&& callable) {
     ::new (storage_.data()) F(std::forward<F>(callable));
     methods_ = &methods_of<F>;
-  }
-
-  /// A closure that takes its arguments by reference shares those with its tasks too. But one that
-  /// holds up other operations must end with the call, since the tasks may wait for those.
-  struct Call {
-    explicit Call(std::shared_ptr<Function> callee, Args&&... args)
-        : function(std::move(callee)), arguments(std::forward<Args>(args)...) {}
-
-    void make() {
-      const auto pass = [this](Args&&... args) {
-        function->methods_->call(function->storage_.data(), std::forward<Args>(args)...);
-      };
-      std::apply(pass, std::move(arguments));
-    }
-
-    std::shared_ptr<Function> function;
-    std::tuple<std::conditional_t<detail::holds_up_others<Args>, Args&&, Args>...> arguments;
-  };
-
-  [[gnu::noinline]] void share(bool has_captures) {
-    Function own(std::move(*this));  // A constructor that throws would not destroy it.
-    place([shared = std::make_shared<Function>(std::move(own)), has_captures](Args&&... args) {
-      if (!CallScope::is_on_this_thread()) return (*shared)(std::forward<Args>(args)...);
-      const auto call = std::make_shared<Call>(shared, std::forward<Args>(args)...);
-      if (has_captures) return CallScope::call(call, [&] { call->make(); });
-      call->make();  // It owns none of the closures that it calls, so the scope must hear of those.
-      CallScope::keep(call);
-    });
   }
 
   void take(Function& other) {

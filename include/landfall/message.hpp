@@ -2,13 +2,13 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <limits>
 #include <memory>
 #include <span>
 
 #include "landfall/buffer.hpp"
 #include "landfall/completion.hpp"
+#include "landfall/handler.hpp"
 #include "landfall/post_options.hpp"
 
 namespace landfall {
@@ -79,13 +79,6 @@ class LANDFALL_API Offer {
   std::uint32_t header_;
 };
 
-namespace detail {
-template <>
-inline constexpr bool holds_up_others<Message> = true;
-template <>
-inline constexpr bool holds_up_others<Offer> = true;
-}  // namespace detail
-
 /// Both ends are included.
 struct TagRange {
   Tag first = 0;
@@ -93,7 +86,7 @@ struct TagRange {
 };
 
 /// Handlers run as jobs, so several workers may be inside one at the same time.
-using MessageHandler = std::function<void(Message)>;
-using OfferHandler = std::function<void(Offer)>;
+using MessageHandler = detail::Handler<Message>;
+using OfferHandler = detail::Handler<Offer>;
 
 }  // namespace landfall

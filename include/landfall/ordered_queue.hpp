@@ -19,9 +19,6 @@ class LANDFALL_API OrderedQueue final : public ReadyQueue {
   void confine_workers(std::span<const unsigned> cores) override;
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override;
 
-  /// For the queue below: the `shared_state` of the ordered queue that has pushed `job`, or null.
-  static std::shared_ptr<ReadyQueue> state_behind(const Job* job);
-
  private:
   class Strand;
   std::shared_ptr<Strand> strand_;

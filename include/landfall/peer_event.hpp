@@ -1,9 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <string>
 
+#include "landfall/handler.hpp"
 #include "landfall/types.hpp"
 
 namespace landfall {
@@ -23,6 +23,6 @@ struct PeerEvent {
   std::string cause;
 };
 
-using PeerEventHandler = std::function<void(const PeerEvent&)>;
+using PeerEventHandler = detail::Handler<const PeerEvent&>;
 
 }  // namespace landfall

@@ -54,13 +54,6 @@ class Pinned {
   std::shared_ptr<const void> pin_;
 };
 
-namespace detail {
-template <>
-inline constexpr bool holds_up_others<Pinned> = true;
-template <>
-inline constexpr bool holds_up_others<std::vector<Pinned>> = true;
-}  // namespace detail
-
 struct StoreOptions {
   /// The most that this rank holds of other ranks' blocks, pinned or not. A block counts as at
   /// least 4 KiB. Memory is taken only as the cache fills.

@@ -13,6 +13,7 @@ void hand_out(Batch jobs, ReadyQueue& queue) {
     if (!for_workers.empty()) queue.push(std::move(for_workers));
     // With one worker, a program that has waited for a drain may read what earlier callbacks wrote.
     const bool takes_its_turn = sleeper != detail::any_sleeper() &&
+                                sleeper != detail::no_sleeper() &&
                                 queue.owes_callbacks_in_order() && !queue.has_worker(sleeper);
     takes_its_turn ? for_workers.push(job) : job->run();
   }

@@ -125,10 +125,8 @@ OperationId subscribe(const Channel& channel, TagRange tags, SubscriptionLimits 
                       MessageHandler handler, Callback ended, Extras extras,
                       HandlerOptions options) {
   const bool is_valid = handler && tags.first <= tags.last && limits.messages > 0;
-  auto on_message = [core = Inside::core_of(channel), handler = std::make_shared<MessageHandler>(
-                                                          std::move(handler))](Operation& message) {
-    CallScope::call(handler, [&] { (*handler)(Message(core, message)); });
-  };
+  auto on_message = [core = Inside::core_of(channel), handler = std::move(handler)](
+                        Operation& message) { handler(Message(core, message)); };
   return post_standing(channel,
                        {.tags = tags,
                         .limits = limits,
@@ -140,14 +138,11 @@ OperationId subscribe(const Channel& channel, TagRange tags, SubscriptionLimits 
 OperationId on_offer(const Channel& channel, TagRange tags, OfferHandler handler, Callback ended,
                      Extras extras, HandlerOptions options) {
   const bool is_valid = handler && tags.first <= tags.last;
-  auto on_offer = [core = Inside::core_of(channel),
-                   handler = std::make_shared<OfferHandler>(std::move(handler))](
+  auto on_offer = [core = Inside::core_of(channel), handler = std::move(handler)](
                       std::uint64_t id, const protocol::Envelope& envelope) {
     const protocol::Key& key = envelope.key;
-    CallScope::call(handler, [&] {
-      (*handler)(Offer(core, OperationId{id}, key.channel, key.peer, key.tag, envelope.size,
-                       envelope.header));
-    });
+    handler(Offer(core, OperationId{id}, key.channel, key.peer, key.tag, envelope.size,
+                  envelope.header));
   };
   return post_standing(channel,
                        {.tags = tags, .at_once = options.at_once, .on_offer = std::move(on_offer)},

@@ -10,7 +10,6 @@
 
 #include "landfall/peer_event.hpp"
 #include "node/exit_turn.hpp"
-#include "node/handler_call.hpp"
 
 namespace landfall::detail {
 
@@ -33,7 +32,7 @@ class HandlerGate {
     if (!newest) newest = handler;
     const auto place = inside_.insert(inside_.end(), std::this_thread::get_id());
     lock.unlock();
-    call_handler(newest, event);
+    (*newest)(event);
     newest.reset();  // Its destructor may destroy the node, which shuts this gate.
     lock.lock();
     inside_.erase(place);

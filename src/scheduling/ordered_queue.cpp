@@ -34,7 +34,7 @@ class OrderedQueue::Strand final : public Job,
     auto self = std::move(self_);
     runner_.store(std::this_thread::get_id(), std::memory_order_relaxed);
     const std::size_t seen = pushes_.load();
-    for (Batch jobs = waiting_.take(); !jobs.empty();) CallScope::run_part(this, jobs.pop());
+    waiting_.take().run_all();
     detail::hand_over_at(this);
     if (pushes_.fetch_sub(seen) != seen) schedule(std::move(self));
   }
@@ -71,11 +71,6 @@ bool OrderedQueue::has_worker(std::thread::id thread) const noexcept {
 
 void OrderedQueue::confine_workers(std::span<const unsigned> cores) {
   strand_->confine_workers(cores);
-}
-
-std::shared_ptr<ReadyQueue> OrderedQueue::state_behind(const Job* job) {
-  const auto* const strand = dynamic_cast<const Strand*>(job);
-  return strand != nullptr ? std::const_pointer_cast<Strand>(strand->shared_from_this()) : nullptr;
 }
 
 std::shared_ptr<ReadyQueue> OrderedQueue::shared_state() { return strand_; }

@@ -28,7 +28,8 @@ function(landfall_openmp_plugin loader objects)
 endfunction()
 
 set(openmp_test_sources openmp/main.cpp openmp/cancel_test.cpp openmp/closures_test.cpp
-                        openmp/queue_test.cpp openmp/tasks_test.cpp openmp/waits_test.cpp)
+                        openmp/numbers_test.cpp openmp/queue_test.cpp openmp/tasks_test.cpp
+                        openmp/waits_test.cpp)
 add_library(openmp_test OBJECT ${openmp_test_sources})
 add_library(openmp_cores OBJECT openmp_cores.cpp)
 foreach(name openmp_test openmp_cores)

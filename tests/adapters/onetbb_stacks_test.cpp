@@ -72,14 +72,34 @@ TEST(OneTbbStacks, NoCallbackStartsInsideAnother) {
   }
 }
 
-void cancel_the_shared_context() {
-  tbb::task_arena arena;
-  ArenaQueue queue(arena);
-  submit(queue, [] { tbb::task::current_context()->cancel_group_execution(); });
-}
-
-TEST(OneTbbDeathTest, CancellingTheContextOfAllCallbacksEndsTheProcess) {
-  EXPECT_DEATH(cancel_the_shared_context(), "cancel a task_group of its own");
+TEST(OneTbbCancel, ACallbackThatCancelsItsContextCutsNoOtherWorkShort) {
+  const tbb::global_control threads(tbb::global_control::max_allowed_parallelism, 4);
+  tbb::task_arena arena(4);
+  tbb::task_group lasting;
+  std::atomic<int> iterations = 0;
+  const auto loop = [&] {
+    tbb::parallel_for(0, 10, [&](int) {
+      std::this_thread::sleep_for(20us);
+      ++iterations;
+    });
+  };
+  {
+    ArenaQueue queue(arena);
+    for (int round = 0; round < 100; ++round) {
+      submit(queue, [&] { lasting.run(loop); });
+      submit(queue, [&] {
+        tbb::task::current_context()->cancel_group_execution();
+        submit(queue, loop);
+        std::this_thread::sleep_for(200us);
+      });
+      std::this_thread::sleep_for(100us);
+    }
+  }
+  arena.execute([&] { EXPECT_EQ(lasting.wait(), tbb::complete); });
+  EXPECT_EQ(iterations, 2 * 100 * 10);
+  std::latch enqueued(1);
+  arena.enqueue([&] { enqueued.count_down(); });
+  enqueued.wait();
 }
 
 void receive_with_no_successor() {
@@ -95,7 +115,7 @@ void receive_with_no_successor() {
 
 TEST(OneTbbDeathTest, AFailedReceiveThatNoNodeOfTheGraphTakesEndsTheProcess) {
   EXPECT_EXIT(receive_with_no_successor(), testing::ExitedWithCode(LANDFALL_EXIT_UNHEARD_FAILURE),
-              "no node of the flow graph took");
+              "never heard that 1 of its receives did");
 }
 
 }  // namespace

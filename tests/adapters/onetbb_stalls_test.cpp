@@ -3,13 +3,11 @@
 #include <gtest/gtest.h>
 #include <oneapi/tbb/global_control.h>
 #include <oneapi/tbb/parallel_for.h>
-#include <oneapi/tbb/task_group.h>
 
 #include <array>
-#include <latch>
-#include <vector>
 
 #include "landfall/adapters/onetbb.hpp"
+#include "landfall/node.hpp"
 #include "submit.hpp"
 
 namespace landfall::test {
@@ -37,34 +35,32 @@ TEST(OneTbbStalls, NoCallbackStartsInsideOneThatRunsLoopsForLong) {
   }
 }
 
-TEST(OneTbbStalls, StacksHaveRoomForManyWaitingTasksThatCallbacksSpawn) {
-  constexpr int count = 2000;
+TEST(OneTbbStalls, TheOnlyThreadMayLoopUntilACallbackHasRunAtOnce) {
   tbb::task_arena alone(1, 0);
-  tbb::task_group tasks;
-  std::vector<tbb::task_handle> held;
-  std::atomic<int> begun = 0;
-  std::latch finished(count + 1);
+  std::atomic<bool> must_stop = false;
   ArenaQueue queue(alone);
-  const auto task = [&] {
-    std::array<volatile char, 4 << 10> scratch{};
-    tbb::task_group group;
-    held.push_back(group.defer([] {}));
-    ++begun;
-    group.wait();
-    finished.count_down(1 + scratch.back());
-  };
-  // They come a few at a time, since oneTBB itself would nest a whole burst.
-  for (int job = 0; job < count; ++job) {
-    submit(queue, [&] { tasks.run(task); });
-    while (begun < job - 50) std::this_thread::sleep_for(100us);
-  }
-  while (begun < count) std::this_thread::sleep_for(1ms);
-  submit(queue, [&] {
-    held.clear();
-    finished.count_down();
+  const Node node = Node::join({}, queue);
+  run_and_wait(queue, [&] {
+    node.barrier(AtOnce([&](const Completion&) { must_stop = true; }));
+    while (!must_stop) tbb::parallel_for(0, 8, [](int) {});
   });
-  finished.wait();
-  alone.execute([&] { tasks.wait(); });
+  EXPECT_TRUE(must_stop);
+}
+
+void keep_a_callback_waiting() {
+  tbb::task_arena alone(1, 0);
+  ArenaQueue queue(alone);
+  submit(queue, [] {
+    std::this_thread::sleep_for(12s);
+    std::_Exit(0);
+  });
+  submit(queue, [] {});
+  std::this_thread::sleep_for(1min);
+}
+
+TEST(OneTbbStallsDeathTest, SaysThatNoCallbackCanStart) {
+  EXPECT_EXIT(keep_a_callback_waiting(), testing::ExitedWithCode(0),
+              "no callback could start for 8 s, because every thread of the oneTBB arena");
 }
 
 TEST(OneTbbStalls, CallbacksRunBesideAStreamOfTasksWithAPriority) {

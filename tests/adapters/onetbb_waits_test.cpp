@@ -21,6 +21,17 @@ std::ptrdiff_t stack_in_use() {
   return first - here;
 }
 
+void expect_half_of_the_stack_but(std::size_t slack_bytes) {
+  pthread_attr_t attributes;
+  ASSERT_EQ(pthread_getattr_np(pthread_self(), &attributes), 0);
+  void* lowest = nullptr;
+  std::size_t bytes = 0;
+  pthread_attr_getstack(&attributes, &lowest, &bytes);
+  pthread_attr_destroy(&attributes);
+  const auto left = static_cast<char*>(__builtin_frame_address(0)) - static_cast<char*>(lowest);
+  EXPECT_GT(left, bytes / 2 - slack_bytes);
+}
+
 TEST_F(OneTbb, EveryThreadMayBeInBlockOnInsideACallbackAndNoOtherStartsMeanwhile) {
   for (const int slots : {1, 2}) {
     tbb::task_arena small(slots, 0);
@@ -32,7 +43,6 @@ TEST_F(OneTbb, EveryThreadMayBeInBlockOnInsideACallbackAndNoOtherStartsMeanwhile
       submit(queue, [&, job] {
         EXPECT_LE(++inside, slots);
         if (job == 0) block_on_success([&](Callback then) { alone.barrier(std::move(then)); });
-        // Too many to wait for a tick of the watchdog in each.
         for (int round = 0; round < 1000; ++round) {
           alone.send(0, job, {}, {});
           block_on_success([&](Callback then) { alone.receive(0, job, {}, std::move(then)); });
@@ -127,8 +137,7 @@ TEST_F(OneTbb, TasksThatCallbacksSpawnLeaveHalfOfTheStack) {
   onetbb::ArenaQueue queue(alone);
   const auto task = [&] {
     std::array<volatile char, 32 << 10> scratch{};
-    const auto& stack = landfall::detail::StackExtent::of_this_thread();
-    EXPECT_GT(stack.height_of(__builtin_frame_address(0)), stack.bytes / 2 - 4 * sizeof scratch);
+    expect_half_of_the_stack_but(4 * sizeof scratch);
     tbb::parallel_for(0, 4, [](int) { std::this_thread::sleep_for(20us); });
     finished.count_down(1 + scratch.back());
   };
@@ -151,8 +160,7 @@ TEST_F(OneTbb, CallbacksThatWaitLeaveHalfOfTheStack) {
   for (int job = 0; job < count; ++job) {
     submit(queue, [&] {
       std::array<volatile char, 64 << 10> scratch{};
-      const auto& stack = landfall::detail::StackExtent::of_this_thread();
-      EXPECT_GT(stack.height_of(__builtin_frame_address(0)), stack.bytes / 2 - 2 * sizeof scratch);
+      expect_half_of_the_stack_but(2 * sizeof scratch);
       tbb::task_group group;
       {
         const std::lock_guard lock(mutex);

@@ -67,8 +67,10 @@ std::uint64_t Forwarder::note_post(const Callback& callback) {
     delist(forwarder->state_->loose);
     return 0;
   }
-  const bool is_the_programs =
-      callback && callback.sleeper() == std::thread::id() && callback.target<Resumer>() == nullptr;
+  const std::thread::id sleeper = callback.sleeper();
+  const bool is_the_programs = callback &&
+                               (sleeper == std::thread::id() || sleeper == detail::no_sleeper()) &&
+                               callback.target<Resumer>() == nullptr;
   return is_the_programs ? newest : 0;
 }
 

@@ -1,7 +1,5 @@
 // The queue itself: what `run` returns, its backlog, its cores and its end.
 
-#include <future>
-
 #include "fixture.hpp"
 
 namespace landfall::test {
@@ -33,16 +31,24 @@ TEST_P(OpenMpTeam, IsNotEndedByTheFinishOfAnEarlierRun) {
   EXPECT_EQ(intact, 1);
 }
 
+/// In the second stream the callbacks overlap, so that some worker is always inside one.
 TEST_P(OpenMpTeam, EndsUnderASteadyStreamOfCallbacks) {
-  std::atomic<bool> has_ended = false;
-  std::promise<void> stream_ended;
-  const Work next = [&] { has_ended ? stream_ended.set_value() : submit(*queue, next); };
-  run([&](const Finish& finish) {
-    next();
-    node->drain(finish);
-  });
-  has_ended = true;
-  EXPECT_EQ(stream_ended.get_future().wait_for(1min), std::future_status::ready);
+  for (const auto length : {0ms, 20ms}) {
+    std::atomic<bool> has_ended = false;
+    const Work next = [&] {
+      if (has_ended) return void(++intact);
+      std::this_thread::sleep_for(length);
+      submit(*queue, next);
+      std::this_thread::sleep_for(length);
+    };
+    run([&](const Finish& finish) {
+      next();
+      node->drain(finish);
+    });
+    has_ended = true;
+    barrier();
+  }
+  EXPECT_EQ(intact, 2);
 }
 
 TEST_P(OpenMpTeam, ReturnsTheFirstFailureAlthoughASuccessCameBeforeIt) {

@@ -3,6 +3,8 @@
 #include <future>
 
 #include "fixture.hpp"
+#include "landfall/ordered_queue.hpp"
+#include "landfall/store.hpp"
 
 namespace landfall::test {
 namespace {
@@ -29,13 +31,29 @@ void wait_for_a_later_callback() {
   });
 }
 
-TEST_P(OpenMpTeam, ATaskMayWaitForACallbackAfterTheFinish) {
-  run([&](const Finish& finish) {
+TEST_F(OpenMp, ATaskMayWaitForACallbackAfterTheFinish) {
+  const auto start = [&](const Finish& finish) {
     finish({});
     make_a_task([&] {
       for (; intact < 100; ++intact) wait_for_a_later_callback();
     });
-  });
+  };
+  queue->run(start, 4);
+  EXPECT_EQ(intact, 100);
+}
+
+TEST_F(OpenMp, ACallbackThatBeganAfterTheFinishMayWaitForLaterOnes) {
+  std::atomic<bool> has_started = false;
+  const auto start = [&](const Finish& finish) {
+    finish({});
+    submit(*queue, [&] {
+      has_started = true;
+      std::this_thread::sleep_for(100ms);  // The hard case is a wait while the team is ending.
+      for (; intact < 100; ++intact) wait_for_a_later_callback();
+    });
+    EXPECT_TRUE(comes_true([&] { return has_started.load(); }));
+  };
+  queue->run(start, 3);
   EXPECT_EQ(intact, 100);
 }
 
@@ -51,7 +69,7 @@ TEST_P(OpenMpTeam, MoreCallbacksMayWaitThanItHasThreadsAndNoTwoShareANumber) {
     for (Tag job = 0; job < count; ++job) {
       submit(*queue, [&] {
         use_own_data();
-        wait_for_a_later_callback();
+        block_on_success([](Callback done) { node->drain(std::move(done)); });
         use_own_data();
         ++intact;
       });
@@ -74,67 +92,43 @@ TEST_F(OpenMp, ABlockedCallbackHoldsUpNoOtherOfItsBatch) {
   queue->run(start, 3);
 }
 
-TEST_F(OpenMp, ACallbackRunsWhileEveryWorkerIsHeldBeforeOrAfterTheFinish) {
+TEST_P(OpenMpTeam, ACallbackThatRunsAtOnceEndsAFutureBeforeOrAfterTheFinish) {
   for (const bool is_finished : {false, true}) {
-    const auto start = [&](const Finish& finish) {
+    run([&](const Finish& finish) {
       if (is_finished) finish({});
-      std::promise<void> later;
-      const std::future<void> has_run = later.get_future();
-      submit(*queue, [later = std::move(later)]() mutable { later.set_value(); });
-      EXPECT_EQ(has_run.wait_for(1min), std::future_status::ready);
+      std::promise<ErrorCode> later;
+      std::future<ErrorCode> outcome = later.get_future();
+      // The receive of the second round fails.
+      channel.receive(peer, 0, std::span(inbox[0]).first(is_finished ? 1 : inbox[0].size()),
+                      AtOnce([later = std::move(later)](const Completion& done) mutable {
+                        later.set_value(done.error.code);
+                      }));
+      channel.send(peer, 0, outbox[0], [](const Completion&) {});
+      EXPECT_EQ(outcome.get(), is_finished ? ErrorCode::too_large : ErrorCode::ok);
       finish({});
-    };
-    queue->run(start, 2);
-  }
-}
-
-void queue_tasks_behind_one(const std::atomic<bool>* must_hurry, std::atomic<Tag>* hurried,
-                            const Work* first) {
-  std::atomic<bool> are_queued = false;
-#pragma omp task depend(out : *hurried) shared(are_queued)
-  {
-    while (!are_queued) std::this_thread::sleep_for(1ms);
-  }
-  for (int task = 0; task < 4000; ++task) {
-#pragma omp task depend(in : *hurried)
-    {
-      (*first)();
-      if (*must_hurry) {
-        ++*hurried;
-      } else {
-        std::this_thread::sleep_for(10ms);
-      }
-    }
-  }
-  are_queued = true;
-#pragma omp taskwait
-}
-
-TEST_F(OpenMp, ACallbackPassesMoreTasksThanTheRuntimeQueues) {
-  std::atomic<bool> has_run = false;
-  std::atomic<int> begun = 0;
-  const Work first = [&] {
-    if (++begun == 10) submit(*queue, [&] { has_run = true; });
-  };
-  const auto start = [&](const Finish& finish) {
-    queue_tasks_behind_one(&has_run, &intact, &first);
-    node->drain(finish);
-  };
-  queue->run(start, 4);
-  EXPECT_GT(intact, 2000);
-}
-
-TEST_F(OpenMp, ALeftTaskRunsWhileTheOnlyWorkerWaitsInALaterCallback) {
-  if (!openmp::detail::tasks_use_closures) GTEST_SKIP() << "only libgomp's can be taken over";
-  const Work answer = [&] { channel.send(channel.rank(), 0, {}, {}); };
-  const auto start = [&](const Finish& finish) {
-    make_a_task(answer);
-    submit(*queue, [&, finish] {
-      finish(block_on(
-          [&](Callback done) { channel.receive(channel.rank(), 0, {}, std::move(done)); }));
     });
+  }
+}
+
+void use_once_landed(const Channel* channel, Tag tag, Block* block, std::atomic<Tag>* intact) {
+  omp_event_handle_t landed{};
+#pragma omp task detach(landed) depend(out : *block)
+  channel->receive(1 - channel->rank(), tag, *block,
+                   AtOnce([event = landed](const Completion&) { omp_fulfill_event(event); }));
+#pragma omp task depend(in : *block)
+  *intact += *block == block_for(tag) ? 1 : 0;
+}
+
+TEST_F(OpenMp, ACallbackThatRunsAtOnceFulfilsTheDetachedTasksOfTheOnlyWorker) {
+  const auto start = [&](const Finish& finish) {
+    for (Tag tag = 0; tag < 8; ++tag) {
+      send_block(tag);
+      submit(*queue, [&, tag] { use_once_landed(&channel, tag, &inbox[tag], &intact); });
+    }
+    finish({});
   };
-  EXPECT_TRUE(queue->run(start, 2).ok());
+  queue->run(start, 2);
+  EXPECT_EQ(intact, 8);
 }
 
 void in_a_region(const Work& work) {
@@ -158,6 +152,25 @@ TEST_F(OpenMp, ATaskMayWaitInARegionOfItsOwnAfterTheFinish) {
   };
   queue->run(start, 3);
   EXPECT_EQ(intact, 100);
+}
+
+TEST_P(OpenMpTeam, TheTaskOfAnOrderedCallbackMayWaitForAGet) {
+  OrderedQueue ordered(*queue);
+  const Node alone = Node::join({}, ordered);
+  const Store store(alone.channel(1));
+  store.publish(1, outbox[1] = block_for(1), {});
+  const Work get = [&] {
+    const auto [done, block] = block_on<std::pair<Completion, Pinned>>(
+        [&](auto then) { store.get(0, 1, std::move(then)); });
+    intact += done.ok() && std::ranges::equal(block.as<std::uint64_t>(), block_for(1)) ? 1 : 0;
+  };
+  run([&](const Finish& finish) {
+    alone.drain([&, finish](const Completion& done) {
+      for (int task = 0; task < 20; ++task) make_a_task(get);
+      finish(done);
+    });
+  });
+  EXPECT_EQ(intact, 20);
 }
 
 TEST_F(OpenMp, ATeamOfOneRunsNoCallbackBesideASlowOne) {

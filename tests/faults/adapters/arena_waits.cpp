@@ -1,7 +1,6 @@
 // Rank 1 gets a header and then a body for each of COUNT blocks. Rank 0 sends all headers, and a
 // moment later all bodies. The work on a block waits in a task_group for the callback of its body.
 // The first argument says where that work runs:
-//   spawned    in a task that the header's callback spawns, as docs/schedulers.md advises
 //   priority   in a flow graph node that has a priority
 //   plain      in a flow graph node that has none
 #include <oneapi/tbb/flow_graph.h>
@@ -49,24 +48,18 @@ int main(int, char** argv) {
   const auto work = [&](int block) {
     ++begun;
     tbb::task_group group;
-    auto rest = std::make_shared<tbb::task_handle>(group.defer([] {}));
+    // The wait ends as the callback is destroyed.
     node.receive(0, count + block, slot(count + block),
-                 [&group, rest](auto) { group.run(std::move(*rest)); });
+                 landfall::AtOnce([held = group.defer([] {})](auto) {}));
     group.wait();
     ++ended;
   };
-  tbb::task_group tasks;
   std::optional<tbb::flow::graph> graph;
   arena.execute([&] { graph.emplace(); });
   tbb::flow::function_node<int> stage(*graph, tbb::flow::unlimited, work,
                                       where == "priority" ? 1 : tbb::flow::no_priority);
   for (int block = 0; block < count; ++block) {
-    node.receive(0, block, slot(block), [&, block](auto) {
-      if (where == "spawned")
-        tasks.run([&, block] { work(block); });
-      else
-        stage.try_put(block);
-    });
+    node.receive(0, block, slot(block), [&, block](auto) { stage.try_put(block); });
   }
   // It gives up once nothing has moved for 12 s.
   for (int quiet = 0, last = 0; ended < count && quiet < 120; std::this_thread::sleep_for(100ms))
@@ -76,6 +69,5 @@ int main(int, char** argv) {
               std::count(values.begin() + count, values.end(), 1));
   std::fflush(stdout);
   if (ended < count) std::_Exit(1);
-  arena.execute([&] { tasks.wait(); });
   graph->wait_for_all();
 }

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
 # A callback that cancels its context must affect no other. CONTROL=1 cancels a group of its own.
-# Known issue: the cancel ended the process
 source "$(dirname "$0")/lib.sh"
 endless_wait onetbb_cancel

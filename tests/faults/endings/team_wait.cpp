@@ -58,6 +58,7 @@ int main() {
   };
   must(queue.run(start, threads));
   end = {};
-  if (!within(10, [] { return steps == tasks + blocks; })) quit("not all ran");
+  AWAIT(node.drain(THEN));
+  if (steps != tasks + blocks) quit("not all ran");
   judge(clashes == 0, "%d steps had their thread's scratch space overwritten", clashes.load());
 }

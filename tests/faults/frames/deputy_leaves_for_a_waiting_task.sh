@@ -1,8 +1,7 @@
 #!/usr/bin/env bash
-# A4: a model-made test of a callback that is overdue, since the only worker computes. It leaves a
-# task that a later callback stops, and one that calls block_on. With CONTROL=1 the worker takes 0.2 s.
+# A4: a model-made test of a callback that comes while the only worker computes. It leaves a
+# task that an AtOnce callback stops, and one that calls block_on. With CONTROL=1 the worker takes 0.2 s.
 # With CASE=futures both tasks wait for futures.
-# Known issue: the later callback never ran
 source "$(dirname "$0")/../adapters/lib.sh"
 build team_cases -fopenmp
 OMP_WAIT_POLICY=passive job 12 -n 2 -- ./team_cases "${CASE:-search}"

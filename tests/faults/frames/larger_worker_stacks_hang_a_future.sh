@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A4: a model-made test of a worker that waits for a future, with OMP_STACKSIZE=16M and the usual
 # limit on the main thread's stack. CONTROL=1 leaves OMP_STACKSIZE unset.
-# Known issue: the callback that sets the future never ran
 source "$(dirname "$0")/../adapters/lib.sh"
 build team_cases -fopenmp
 ulimit -s 8192

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+using landfall::AtOnce;
 using landfall::block_on;
 using landfall::Callback;
 using landfall::Completion;
@@ -32,17 +33,15 @@ void hear(Node& node, Tag tag) {
   block_on([&](Callback then) { node.receive(1 - node.rank(), tag, {}, std::move(then)); });
 }
 
-// The only worker computes until thread 0 has taken `callback`, which is then overdue.
+// `callback` comes while the only worker computes.
 void after_a_kernel(TeamQueue& team, Node& node, const auto& callback) {
-  std::promise<void> has_begun;
   team.run(
       [&](const Finish& finish) {
         node.receive(1, 0, {}, [&, finish](Completion) {
-          has_begun.set_value();
           node.send(1, 9, {}, {});
           callback(finish);
         });
-        has_begun.get_future().wait_for(std::chrono::milliseconds(is_control ? 200 : 8000));
+        usleep(is_control ? 200'000 : 1500'000);
       },
       2);
   std::puts("done");
@@ -65,7 +64,7 @@ void futures(TeamQueue& team, Node& node) {
   static std::array<std::promise<void>, 2> inputs;
   static std::atomic<int> left = 2;
   for (int i = 0; i < 2; ++i)
-    node.receive(1, 1 + i, {}, [i](Completion) { inputs[i].set_value(); });
+    node.receive(1, 1 + i, {}, AtOnce([i](Completion) { inputs[i].set_value(); }));
   // NOLINTNEXTLINE(performance-unnecessary-value-param): its tasks need a copy.
   after_a_kernel(team, node, [](Finish finish) {
     for (int i = 0; i < 2; ++i) {
@@ -90,7 +89,7 @@ void search(TeamQueue& team, Node& node) {
   static std::atomic<bool> must_stop = false;
   static std::atomic<int> begun = 0;
   static Node* const own = &node;
-  node.receive(1, 1, {}, [](Completion) { must_stop = true; });
+  node.receive(1, 1, {}, AtOnce([](Completion) { must_stop = true; }));
   // NOLINTNEXTLINE(performance-unnecessary-value-param): its tasks need a copy.
   after_a_kernel(team, node, [](Finish finish) {
     for (int i = 0; i < 2; ++i) {
@@ -147,38 +146,11 @@ void one_future(TeamQueue& team, Node& node) {
   std::promise<void> input;
   team.run(
       [&](const Finish& finish) {
-        node.receive(1, 0, {}, [&](Completion) { input.set_value(); });
+        node.receive(1, 0, {}, AtOnce([&](Completion) { input.set_value(); }));
         input.get_future().wait();
         finish({});
       },
       2);
-  std::puts("done");
-}
-
-// NOLINTNEXTLINE(performance-unnecessary-value-param): its tasks need a copy.
-void await_the_summary(Node* node, Finish finish) {
-#pragma omp task firstprivate(node, finish)
-  {
-    hear(*node, 2);
-    finish({});
-  }
-}
-
-// The handler lets a tile's offer lapse, and the sender then falls back on a summary.
-void lapsed_offer(TeamQueue& team, Node& node) {
-  if (node.rank() == 1) {
-    const std::vector<char> tile(8 << 20);
-    block_on([&](Callback then) { node.send(0, 1, tile, std::move(then)); });
-    return tell(node, 2);
-  }
-  team.run(
-      [&](const Finish& finish) {
-        node.on_offer({1, 1}, [&node, finish](landfall::Offer&& offer) {
-          if (is_control) offer.reject();
-          await_the_summary(&node, finish);
-        });
-      },
-      4);
   std::puts("done");
 }
 
@@ -192,6 +164,5 @@ int main(int, char** argv) {
   if (name == "futures") futures(team, node);
   if (name == "search") search(team, node);
   if (name == "future") one_future(team, node);
-  if (name == "offer") lapsed_offer(team, node);
   if (name == "memory") memory(team, node);
 }

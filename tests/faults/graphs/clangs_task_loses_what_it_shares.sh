@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of OpenMP tasks that Clang has compiled, and that share their callback's argument.
 # CONTROL=1 runs each task at once.
-# Known issue: the tasks lost their arguments
 source "$(dirname "$0")/../adapters/lib.sh"
 compile shared_arguments clang++ -std=c++20 -O1 -fopenmp=libomp -I"$prefix/include" \
   "$here/shared_arguments.cpp" -L"$prefix/lib" -llandfall

@@ -44,11 +44,9 @@ void get(const Node& node) {
   static const std::vector<char> block(100);
   const Store store(node.channel(1), {});
   store.publish(1, block, [](const Completion&) {});
-  block_on_success([&](Callback then) {
-    store.get(0, 1, [then = std::move(then)](const Completion& done, const Pinned&) mutable {
-      then(done);
-    });
-  });
+  const auto [done, pinned] =
+      block_on<std::pair<Completion, Pinned>>([&](auto then) { store.get(0, 1, std::move(then)); });
+  if (!done.ok()) throw Exception(done.error.code, done.error.message);
 }
 
 }  // namespace

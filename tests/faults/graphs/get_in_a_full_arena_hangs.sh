@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of block_on for a get in a oneTBB callback, with no thread free.
 # CONTROL=1 has one more thread.
-# Known issue: the get hangs
 source "$(dirname "$0")/../adapters/lib.sh"
 build full_arena -ltbb
 job 15 -n 1 -- ./full_arena get

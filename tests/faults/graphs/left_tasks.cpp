@@ -8,23 +8,6 @@ namespace {
 
 void ignore(const Completion& /*done*/) {}
 
-/// A block lands while the only worker computes. Its task answers, and the worker awaits that.
-void overdue(openmp::TeamQueue& team) {
-  const Node node = Node::join(Options::from_environment(), team);
-  std::atomic<bool> has_landed = false;
-  const auto start = [&](const openmp::Finish& finish) {
-    node.receive(0, 1, {}, [&](const Completion&) {
-#pragma omp task default(shared)
-      node.send(0, 2, {}, ignore);
-      has_landed = true;
-    });
-    node.send(0, 1, {}, ignore);
-    if (!is_control()) await(5, [&] { return has_landed.load(); });
-    finish(block_on([&](Callback then) { node.receive(0, 2, {}, std::move(then)); }));
-  };
-  say("run=%s", code_of(team.run(start, 2)));
-}
-
 /// Ordered callbacks keep a count of leases with no lock. A capture returns its lease as it ends.
 void lease(openmp::TeamQueue& team) {
   OrderedQueue ordered(team);
@@ -100,5 +83,4 @@ int main(int /*count*/, char** arguments) {
   if (name == "argument") argument(team);
   if (name == "event") event(team);
   if (name == "lease") lease(team);
-  if (name == "overdue") overdue(team);
 }

@@ -35,13 +35,6 @@ void take_message(const Message& message) {
   count_a_call();
 }
 
-/// Its task needs all later messages.
-void take_message_and_wait(const Message& message) {
-#pragma omp task default(shared) if (!is_control())
-  if (is_control() || await(20, [] { return calls == tags.size(); })) add_content(message);
-  count_a_call();
-}
-
 void move_message(Message&& message) {
 #pragma omp task default(shared) if (!is_control())
   add_content(Message(std::move(message)));  // NOLINT(bugprone-use-after-move): it is the only use
@@ -84,7 +77,6 @@ void relay(Completion done) {
 
 void post(const Node& node, std::string_view name) {
   if (name == "message") node.subscribe_range(range, {}, take_message);
-  if (name == "room") node.subscribe_range(range, {.messages = 1}, take_message_and_wait);
   if (name == "moved") node.subscribe_range(range, {.messages = 1}, move_message);
   if (name == "offer") node.on_offer(range, take_offer);
   static std::array<std::array<Tag, 1>, tags.size() + 1> inbox;
@@ -135,7 +127,7 @@ int main(int /*count*/, char** arguments) {
     if (name == "pinned") return get_blocks(store.emplace(node.channel(1)));
     name == "event" ? hear_a_leave(node) : post(node, name);
   };
-  team.run(start, name == "room" || name == "moved" ? 12 : 2);
+  team.run(start, name == "moved" ? 12 : 2);
   end_the_run = {};
   say("sum=%d", static_cast<int>(sum));
 }

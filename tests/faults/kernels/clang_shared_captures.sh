@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A5: a model-made test of a callback whose tasks read its captures under default(shared), with Clang.
 # CONTROL=1 adds a taskwait.
-# Known issue: and not 30300
 source "$(dirname "$0")/../adapters/lib.sh"
 read -ra flags <<<"$(pkg-config --cflags --libs landfall)"
 compile team_cases clang++ -std=c++20 -O1 -pthread -fopenmp "$here/team_cases.cpp" "${flags[@]}"

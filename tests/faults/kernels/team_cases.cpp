@@ -121,29 +121,6 @@ void large_stack(TeamQueue& team, Node& node) {
   std::puts("done");
 }
 
-void fulfil_in_a_task(omp_event_handle_t event) {
-#pragma omp task firstprivate(event)
-  omp_fulfill_event(event);
-}
-
-void detached_task(TeamQueue& team, Node& node) {
-  team.run(
-      [&](const Finish& finish) {
-        when_received(node, 1, [&node, finish](const Completion&) {
-          omp_event_handle_t event{};
-#pragma omp task detach(event)
-          usleep(1);
-          when_received(node, 2, [event, finish](const Completion& done) {
-            fulfil_in_a_task(event);
-            finish(done);
-          });
-        });
-        usleep(is_control ? 200'000 : 2000'000);  // The worker computes.
-      },
-      2);
-  std::puts("done");
-}
-
 }  // namespace
 
 int main(int, char** argv) {
@@ -154,7 +131,6 @@ int main(int, char** argv) {
       name == "lease" ? static_cast<landfall::ReadyQueue&>(ordered) : team;
   Node node = Node::join(landfall::Options::from_environment(), queue);
   if (name == "captures") shared_captures(team, node);
-  if (name == "detached") detached_task(team, node);
   if (name == "lease") busy_lease(team, node);
   if (name == "subtotals") workers_subtotals(team, node);
   if (name == "stack") large_stack(team, node);

@@ -94,14 +94,15 @@ void subtotals(const Node& node, const Finish& finish) {
   });
 }
 
-// A detached task receives the block, and a second task depends on it. No thread waits.
+// A detached task receives the block, and a second task depends on it.
 void make_tasks(const Node* node, int number, const Finish* finish) {
   static std::array<int, blocks> all;
   int* const block = &all.at(number);
   omp_event_handle_t landed{};
 #pragma omp task detach(landed) depend(out : block[0])
-  node->receive(0, 1 + number, {block, sizeof(int)},
-                [event = landed](const Completion&) { omp_fulfill_event(event); });
+  node->receive(
+      0, 1 + number, {block, sizeof(int)},
+      landfall::AtOnce([event = landed](const Completion&) { omp_fulfill_event(event); }));
 #pragma omp task depend(in : block[0])
   if (*block == number && ++ended == blocks) (*finish)({});
 }

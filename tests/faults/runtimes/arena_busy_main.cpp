@@ -22,8 +22,8 @@ int main(int, char** argv) {
   std::atomic<int> ended = 0;
   const auto work = [&](int tag) {
     tbb::task_group group;
-    auto rest = std::make_shared<tbb::task_handle>(group.defer([] {}));
-    node.receive(0, tag, {}, [&group, rest](const Completion&) { group.run(std::move(*rest)); });
+    // The wait ends as the callback is destroyed.
+    node.receive(0, tag, {}, AtOnce([held = group.defer([] {})](const Completion&) {}));
     group.wait();
     ++ended;
   };

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A model-made test of waits in nodes with a priority while main computes. CONTROL=1 has main sleep.
-# Known issue: 0 of 2 nodes
 source "$(dirname "$0")/../adapters/lib.sh"
 build arena_busy_main -ltbb
 job 25 -n 2 -- ./arena_busy_main computes

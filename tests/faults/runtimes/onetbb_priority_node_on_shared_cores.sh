@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A model-made test of waits in nodes with a priority, on a core that another process uses. CONTROL=1 leaves that out.
-# Known issue: 0 of 2 nodes
 source "$(dirname "$0")/../adapters/lib.sh"
 build arena_busy_main -ltbb
 taskset -cp "$(awk '{print $39}' /proc/self/stat)" $$ >/dev/null

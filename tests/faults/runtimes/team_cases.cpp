@@ -64,7 +64,8 @@ static void two_zeros(Node& node, openmp::TeamQueue& queue) {
     finish({});
   };
   must(queue.run(start, threads));
-  if (!within(10, [] { return steps == tasks + blocks; })) quit("not all ran");
+  AWAIT(node.drain(THEN));
+  if (steps != tasks + blocks) quit("not all ran");
   judge(clashes == 0, "%d steps had their thread's scratch space overwritten", clashes.load());
 }
 

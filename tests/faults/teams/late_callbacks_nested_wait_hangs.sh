@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of block_on in a nested region, in a task of a callback that began after finish.
 # CONTROL=1 calls finish last.
-# Known issue: the team hangs
 source "$(dirname "$0")/../adapters/lib.sh"
 build waiting_tasks -fopenmp
 LANDFALL_SIZE=1 OMP_WAIT_POLICY=passive timeout 20 ./waiting_tasks region >log 2>&1

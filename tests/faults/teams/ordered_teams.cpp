@@ -11,8 +11,6 @@ using openmp::Finish;
 constexpr int threads = 8;
 std::atomic<int> started;
 std::atomic<int> ended;
-int subtotal = 0;
-#pragma omp threadprivate(subtotal)
 
 /// A handler calls the request's `Callback`, which makes a task, and then notes the reply.
 void replies(Node& node, openmp::TeamQueue& team, bool takes_a_lock) {
@@ -41,52 +39,6 @@ void replies(Node& node, openmp::TeamQueue& team, bool takes_a_lock) {
   for (const int number : noted) order += " " + std::to_string(number);
   judge(std::ranges::is_sorted(noted), "the handler noted the replies in the order%s",
         order.c_str());
-}
-
-bool uses_futures = false;
-
-void wait_for_a_block(Node& node) {
-  if (!uses_futures) return AWAIT(node.receive(0, 1, {}, THEN));
-  const auto landed = std::make_shared<std::promise<void>>();
-  const std::future<void> future = landed->get_future();
-  node.receive(0, 1, {}, [landed](const Completion&) { landed->set_value(); });
-  future.wait();
-}
-
-/// Each header's callback makes a task that waits for a block. Some workers have no task.
-void headers(Node& node, openmp::TeamQueue& team, int count) {
-  constexpr int records = 10;
-  constexpr Tag record = 100;
-  std::atomic<int> added = 0;
-  const std::jthread sender([&] {
-    for (int sent = 1; sent <= count; ++sent) {
-      node.send(0, 0, {}, {});
-      within(20, [&] { return started == sent; });
-    }
-    for (int sent = 0; sent < records; ++sent) node.send(0, record, {}, {});
-    within(3, [&] { return added == records; });
-    for (int sent = 0; sent < count; ++sent) node.send(0, 1, {}, {});
-  });
-  const auto start = [&](const Finish& finish) {
-    for (int n = 0; n < records; ++n)
-      node.receive(0, record, {}, [&added](const Completion&) { ++subtotal, ++added; });
-    for (int n = 0; n < count; ++n) {
-      node.receive(0, 0, {}, [&node, &finish, count, n](const Completion&) {
-        const auto wait = [&node, &finish, count] {
-          wait_for_a_block(node);
-          if (++ended == count) finish({});
-        };
-#pragma omp task firstprivate(wait)
-        ++started, wait();
-        within(0.1, [n] { return started > n; });  // Meanwhile an idle worker takes the task.
-      });
-    }
-  };
-  must(team.run(start, threads));
-  int total = 0;
-#pragma omp parallel num_threads(threads) reduction(+ : total)
-  total += subtotal;
-  judge(total == records, "run succeeded, and the subtotals make %d of %d", total, records);
 }
 
 /// After `finish`, a task waits inside a parallel region, as a library's function would have one.
@@ -126,12 +78,9 @@ int main(int /*count*/, char** argv) {
   }).detach();
   openmp::TeamQueue team;
   OrderedQueue ordered(team);
-  uses_futures = name == "futures";
-  const bool is_ordered = name == "order" || name == "lock" || name == "waits";
+  const bool is_ordered = name == "order" || name == "lock";
   Node node = Node::join(Options::from_environment(),
                          is_ordered ? static_cast<ReadyQueue&>(ordered) : team);
   if (name == "order" || name == "lock") replies(node, team, name == "lock");
-  if (name == "waits") headers(node, team, control ? 3 : 6);
-  if (name == "subtotals" || uses_futures) headers(node, team, control ? 3 : 5);
   if (name == "nested") nested(node, team);
 }

@@ -19,20 +19,24 @@ namespace landfall::openmp {
 /// callback: `node.drain(finish)`.
 using Finish = std::function<void(Completion)>;
 
-/// Runs each callback as an OpenMP task, which may create further tasks.
+/// Runs each callback as an OpenMP task. It lasts until the tasks that it has created have ended,
+/// so those may use its captures and arguments.
 ///
-/// Outside `run`, a thread of the queue's own runs the callbacks one at a time, and so do any tasks
-/// that they create. It also steps in when the team takes none.
+/// Outside `run`, callbacks wait until the thread that made the queue is in `block_on`, and run
+/// there.
 class TeamQueue final : public ReadyQueue {
  public:
+  TeamQueue() = default;
+  TeamQueue(const TeamQueue&) = delete;
+  TeamQueue& operator=(const TeamQueue&) = delete;
   /// Runs what is queued, and what that queues in turn.
-  ~TeamQueue() override { team_->end_own_threads(std::move(stand_in_)); }
+  ~TeamQueue() override { team_->lose_the_queue(); }
 
   /// Opens a parallel region whose first task is `start`. Returns once that task's argument has
-  /// been called and all tasks have ended. Throws `Exception` if another `run` has not returned.
+  /// been called, and the callbacks that were ready by then have ended. Throws `Exception` if
+  /// another `run` has not returned.
   ///
-  /// In a team of two or more, the calling thread sleeps until callbacks come, and runs only
-  /// overdue ones itself.
+  /// In a team of two or more, the calling thread only hands out callbacks.
   Completion run(Function<void(const Finish&)> start, int threads = omp_get_max_threads()) {
     if (!start || threads < 1) {
       throw Exception(ErrorCode::invalid_argument,
@@ -51,7 +55,7 @@ class TeamQueue final : public ReadyQueue {
       if (is_first || (outcome->completion->ok() && !done.ok()))
         outcome->completion = std::move(done);
       lock.unlock();
-      if (is_first) team->shared_from_this()->close();  // Closing lets `run` destroy this function.
+      if (is_first) team->shared_from_this()->finish();  // That lets `run` destroy this function.
     };
     team->open([&] { start(finish); }, threads);
     const std::lock_guard lock(outcome->mutex);
@@ -67,8 +71,7 @@ class TeamQueue final : public ReadyQueue {
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override { return team_; }
 
  private:
-  std::unique_ptr<ThreadPool> stand_in_ = std::make_unique<ThreadPool>();
-  std::shared_ptr<detail::Team> team_ = std::make_shared<detail::Team>(stand_in_->shared_state());
+  std::shared_ptr<detail::Team> team_ = std::make_shared<detail::Team>();
 };
 
 /// Moves the team's threads to `WorkerClass::background`, for good. Call it outside any parallel

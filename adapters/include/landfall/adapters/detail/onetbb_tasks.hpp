@@ -1,12 +1,11 @@
 // Runs jobs as tasks of a oneTBB arena, through oneTBB's public interface only.
 //
-// Jobs wait here, and a "runner" task runs them until none is left. A runner follows a "signal",
-// which is the body of a flow graph node that has a priority. Threads look for such a task between
-// any two others, also while they wait inside one.
+// Jobs wait here, and a "runner" task runs them until none is left. A runner is the body of a flow
+// graph node that has a priority. Threads look for such a task between any two others, also while
+// they wait inside one.
 //
-// A runner starts no job inside another, nor on a stack that is half used. But jobs may be what
-// everything waits for. So once they are overdue, such a thread moves to a new stack. That is a
-// "stall". The first rule never gives way: the outer job may only be slow, and share its state.
+// A runner starts no job inside another, which may share its per-thread state. Nor does it on a
+// stack that is half used, where the tasks that jobs spawn would pile up without end.
 #pragma once
 
 #include <oneapi/tbb/flow_graph.h>
@@ -14,27 +13,25 @@
 #include <oneapi/tbb/task.h>
 #include <oneapi/tbb/task_arena.h>
 #include <oneapi/tbb/task_group.h>
+#include <oneapi/tbb/version.h>
 
 #include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <cstdint>
-#include <cstdio>
-#include <cstdlib>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <thread>
 #include <utility>
-#include <vector>
 
 #include "landfall/adapters/detail/busy_time.hpp"
 #include "landfall/adapters/detail/onetbb_cores.hpp"
 #include "landfall/adapters/detail/onetbb_exit.hpp"
 #include "landfall/adapters/detail/stack.hpp"
+#include "landfall/adapters/detail/stall_warning.hpp"
 #include "landfall/adapters/detail/waiting_jobs.hpp"
-#include "landfall/adapters/detail/watchdog.hpp"
 #include "landfall/thread_pool.hpp"
 
 namespace landfall::onetbb::detail {
@@ -42,20 +39,23 @@ namespace landfall::onetbb::detail {
 /// The state of an `ArenaQueue`, which its nodes share.
 class ArenaTasks final : public ReadyQueue, private Job {
  public:
-  explicit ArenaTasks(tbb::task_arena& arena) : arena_(arena) {
-    arena_.execute([this] { graph_.emplace(context_); });  // A graph keeps the arena that made it.
-    signals_.emplace(
-        *graph_, tbb::flow::unlimited, [this](Way way) { return take_signal(way); },
-        highest_priority);
-    runners_.emplace(*graph_, tbb::flow::unlimited, [this](Way way) {
-      if (way != Way::below_a_job) --unstarted_;
-      start_runner(way);
+  explicit ArenaTasks(tbb::task_arena& arena) {
+    arena.execute([this] {
+      arena_.initialize(tbb::task_arena::attach{});
+      graph_.emplace(context_);  // A graph keeps the arena that made it.
+      enqueued_.emplace();
+      enqueued_->run_and_wait([] {});  // Its first user would become its parent, and may cancel it.
     });
-    tbb::flow::make_edge(*signals_, *runners_);
-    watchdog_.start([this] { look(); });
+    runners_.emplace(
+        *graph_, tbb::flow::unlimited,
+        [this](tbb::flow::continue_msg) {
+          is_runner_due_ = false;
+          start_runner(Way::ahead_of_tasks);
+        },
+        highest_priority);
     ExitGuard::watch_for_a_queue();
     const unsigned threads = std::min<std::size_t>(
-        arena_.max_concurrency(),
+        arena.max_concurrency(),
         tbb::global_control::active_value(tbb::global_control::max_allowed_parallelism));
     // One of them may be an application thread that is elsewhere, and one worker must be left.
     if (threads > 2) worker_count_ = threads;
@@ -66,7 +66,6 @@ class ArenaTasks final : public ReadyQueue, private Job {
   /// caller would pass on its isolation to the tasks, and its blocked signals to new workers.
   void push(Batch batch) noexcept override {
     jobs_.push(std::move(batch));
-    wakes_sleepers_ ? watchdog_.look_now() : watchdog_.notice();
     if ((is_enqueued_ && is_runner_due_) || is_wake_due_.exchange(true)) return;
     if (!relaying_) return run();
     relay_->push(Batch(this));
@@ -80,7 +79,6 @@ class ArenaTasks final : public ReadyQueue, private Job {
 
   void confine_workers(std::span<const unsigned> cores) override {
     std::call_once(is_confined_, [&] { confinement_.emplace(arena_, cores); });
-    watchdog_.confine(cores);
   }
 
   /// Whether the calling thread is inside one of these tasks.
@@ -88,9 +86,9 @@ class ArenaTasks final : public ReadyQueue, private Job {
     const std::lock_guard lock(mutex_);
     if (running_.empty()) return false;
     // A job that was suspended may have gone on elsewhere, and its first thread may have left.
-    const tbb::task_group_context* const current = tbb::task::current_context();
-    return current == &context_ ||
-           (current != nullptr && std::ranges::any_of(running_, [](const auto& entry) {
+    return is_inside_a_job(StackPlace(__builtin_frame_address(0))) ||
+           (tbb::task::current_context() != nullptr &&
+            std::ranges::any_of(running_, [](const auto& entry) {
               return entry.second.thread == std::this_thread::get_id();
             }));
   }
@@ -106,9 +104,11 @@ class ArenaTasks final : public ReadyQueue, private Job {
     graph_->wait_for_all();
     stop_waking();
     graph_->wait_for_all();
-    signals_.reset();
+    arena_.execute([this] { enqueued_->wait(); });
+    enqueued_.reset();
     runners_.reset();
     graph_.reset();
+    arena_.terminate();
   }
 
   /// For exit() under a node, whose peers may never let the queue run empty. It waits for the jobs
@@ -136,8 +136,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
   }
 
  private:
-  using StackExtent = landfall::detail::StackExtent;
-  using Watchdog = landfall::detail::Watchdog;
+  using StackPlace = landfall::detail::StackPlace;
 
   static constexpr tbb::flow::node_priority_t highest_priority = -1U;
   /// For how long a thread runs jobs ahead of its other tasks, and for how long it then gives way.
@@ -145,11 +144,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
   static constexpr std::chrono::milliseconds pause{1};
 
   /// How a runner came to its thread.
-  enum class Way : std::uint8_t {
-    ahead_of_tasks,
-    when_idle,
-    below_a_job,  ///< In a stall. The thread comes to it once the job's own tasks have started.
-  };
+  enum class Way : std::uint8_t { ahead_of_tasks, when_idle };
 
   struct Runner {
     std::thread::id thread = std::this_thread::get_id();
@@ -189,15 +184,20 @@ class ArenaTasks final : public ReadyQueue, private Job {
     enqueued_for_.begin();
     if (is_enqueued_.exchange(true)) return;
     graph_->reserve_wait();
-    arena_.enqueue([this] {
+    const auto task = [this] {
       is_enqueued_ = false;
-      if (jobs_.size() > 0) signals_->try_put(Way::when_idle);
+      start_runner(Way::when_idle);
       graph_->release_wait();
-    });
+    };
+#if TBB_INTERFACE_VERSION >= 12060
+    arena_.enqueue(enqueued_->defer(task));
+#else
+    arena_.enqueue(task);  // oneTBB aborts if this starts while a job has cancelled its context.
+#endif
   }
 
   void ask_for_a_runner() {
-    if (!is_runner_due_ && !is_runner_due_.exchange(true)) signals_->try_put(Way::ahead_of_tasks);
+    if (!is_runner_due_ && !is_runner_due_.exchange(true)) runners_->try_put({});
   }
 
   void ask_other_threads() {
@@ -205,112 +205,39 @@ class ArenaTasks final : public ReadyQueue, private Job {
     if (!is_enqueued_) wake_unless_stopped();
   }
 
-  /// On the watchdog.
-  void look() {
-    const bool is_stuck = watchdog_.waited() >= Watchdog::tick;
-    if (is_stuck) {
-      is_passed_over_ = unstarted_ > 0;
-      wake_unless_stopped();
-    }
-    if (is_stuck || wakes_sleepers_) wake_sleepers();
-  }
-
-  std::vector<std::thread::id> threads_in_jobs() {
-    std::vector<std::thread::id> threads;
-    const std::lock_guard lock(mutex_);
-    threads.reserve(running_.size());
-    for (const auto& [frame, runner] : running_) threads.push_back(runner.thread);
-    return threads;
-  }
-
-  /// Ends the waits of jobs that are in `block_on`, which needs no thread of the arena. Other
-  /// threads' waits keep their place, since a program may count on earlier callbacks having run.
-  void wake_sleepers() {
-    Batch wake_ups = jobs_.take_those_that_wake(threads_in_jobs());
-    const Clock::time_point now = Clock::now();
-    if (!wake_ups.empty()) last_woken_at_ = now;
-    wakes_sleepers_ = now < last_woken_at_ + Watchdog::tick;
-    wake_ups.run_all();
-  }
-
-  /// It leaves the jobs to the runner, since a thread takes no signal while it is inside one. But a
-  /// stream of the program's own tasks with priorities can keep that runner from starting.
-  Way take_signal(Way way) {
-    if (way == Way::ahead_of_tasks) is_runner_due_ = false;
-    if (is_passed_over_ && unstarted_ == 0) is_passed_over_ = false;
-    if (is_passed_over_) start_runner(way);
-    ++unstarted_;
-    return way;
-  }
-
-  [[nodiscard]] bool is_stalled(Clock::time_point now) const {
-    return now < stall_ends_.load() || jobs_.popped() < last_stalled_job_;
-  }
-
   void start_runner(Way way) {
-    if (jobs_.size() == 0 && way != Way::below_a_job) return;
-    const void* const frame = __builtin_frame_address(0);
+    if (jobs_.size() == 0) return;
     const Clock::time_point now = Clock::now();
-    const Place place = find_place(frame, now);
-    if (jobs_.size() == 0 || (way != Way::when_idle && now < pause_ends_ && remind())) return;
-    if (place.is_inside_a_job || place.is_half_used) {
-      // Without a relay, a job that lies below takes the others when it ends.
-      if (!place.may_be_used && (remind() || place.is_inside_a_job)) return;
-      stall_ends_ = now + Watchdog::patience;
-      last_stalled_job_ = jobs_.pushed();
-    }
-    if (!is_stalled(now))
-      return as_a_runner(frame, [&](Runner& runner) { run_jobs(runner, now + turn); });
-
-    // One job at a time, or a backlog could spawn more waiting tasks than any stack holds.
-    runners_->try_put(Way::below_a_job);
-    if (place.is_half_used) {
-      tbb::task::suspend(tbb::task::resume);  // The thread goes on with a new stack.
-    } else {
-      run_one();
-    }
-  }
-
-  struct Place {
-    bool is_inside_a_job;
-    bool is_half_used;
-    bool may_be_used;
-  };
-
-  Place find_place(const void* frame, Clock::time_point now) {
-    const std::lock_guard lock(mutex_);
-    const StackExtent stack = stacks_.around(frame);
-    const auto above = running_.upper_bound(frame);
-    const bool is_inside_a_job =
-        above != running_.end() &&
-        (stack.holds(above->first) || stacks_.is_called_from(above->first, frame));
-    const bool is_half_used = stack.is_half_used_at(frame);
-    const auto waited = watchdog_.waited();
-    // In a stall, a tick lets jobs gather, so that each does not get a stack of its own.
-    const bool has_room =
-        !is_half_used || waited >= (is_stalled(now) ? Watchdog::tick : Watchdog::patience);
-    return {is_inside_a_job, is_half_used, !is_inside_a_job && has_room};
-  }
-
-  void as_a_runner(const void* frame, const auto& work) {
-    ExitGuard::watch_for_a_callback();
+    if (way == Way::ahead_of_tasks && now < pause_ends_ && remind()) return;
+    const void* const frame = __builtin_frame_address(0);
+    const StackPlace place(frame);
     std::unique_lock lock(mutex_);
+    const bool is_inside = is_inside_a_job(place);
+    lock.unlock();
+    // Without a relay, a job that lies below takes the others when it ends.
+    if ((is_inside || place.is_half_used(stack_bytes_)) && (remind() || is_inside)) return;
+
+    ExitGuard::watch_for_a_callback();
+    lock.lock();
     const auto runner = running_.try_emplace(frame).first;
     lock.unlock();
-    work(runner->second);
+    // Jobs then have the arena's default context, as under `execute` anywhere. No algorithm or
+    // group becomes a child of that one, so a job that cancels it cuts none short.
+    arena_.execute([&] { run_jobs(runner->second, now + turn); });
     lock.lock();
     running_.erase(runner);
   }
 
-  void run_one() {
-    as_a_runner(__builtin_frame_address(0), [&](Runner& runner) {
-      if (Job* const job = jobs_.pop(&runner.job_number)) run_job(*job);
-    });
+  /// Call it under the lock.
+  [[nodiscard]] bool is_inside_a_job(const StackPlace& place) const {
+    const auto above = running_.upper_bound(place.frame());
+    return above != running_.end() && place.lies_below(above->first);
   }
 
-  void run_job(Job& job) {
+  static void run_job(Job& job) {
+    tbb::task_group_context* const context = tbb::task::current_context();
     job.run();
-    if (context_.is_group_execution_cancelled()) refuse_the_cancel();
+    if (context->is_group_execution_cancelled()) context->reset();
   }
 
   void run_jobs(Runner& runner, Clock::time_point turn_ends) {
@@ -326,16 +253,6 @@ class ArenaTasks final : public ReadyQueue, private Job {
         return ask_other_threads();
       }
     }
-  }
-
-  /// All jobs share one context. Cancelling it has cut short the algorithms of the others, which
-  /// would go on with wrong results.
-  [[noreturn]] static void refuse_the_cancel() {
-    std::fputs(
-        "landfall: a callback has cancelled the oneTBB context that all callbacks share; cancel a "
-        "task_group of its own instead\n",
-        stderr);
-    std::abort();
   }
 
   /// Waits for the jobs up to number `last`, but for those whose threads are inside exit().
@@ -362,7 +279,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     std::unique_lock lock(mutex_);
     can_remind_ = false;
     lock.unlock();
-    watchdog_.stop();
+    warning_.stop();
     relay_threads_.reset();
   }
 
@@ -375,23 +292,23 @@ class ArenaTasks final : public ReadyQueue, private Job {
 
   static inline thread_local Clock::time_point pause_ends_{};
 
-  tbb::task_arena& arena_;
+  tbb::task_arena arena_;  ///< A handle of its own, since jobs may outlive the program's.
   // Isolated, because cancelling the user's tasks must not drop a completion.
   tbb::task_group_context context_{
       tbb::task_group_context::isolated,
       tbb::task_group_context::default_traits | tbb::task_group_context::concurrent_wait};
   std::optional<tbb::flow::graph> graph_;
-  std::optional<tbb::flow::function_node<Way, Way>> signals_;
-  std::optional<tbb::flow::function_node<Way>> runners_;
+  std::optional<tbb::flow::function_node<tbb::flow::continue_msg>> runners_;
+  std::optional<tbb::task_group> enqueued_;
+  /// Of those that oneTBB makes for a suspend.
+  const std::size_t stack_bytes_ =
+      tbb::global_control::active_value(tbb::global_control::thread_stack_size);
   landfall::detail::WaitingJobs jobs_;
   std::once_flag is_confined_;
   std::optional<ConfineThreads> confinement_;
 
   std::mutex mutex_;                       // For this group. No pusher takes it.
   std::map<const void*, Runner> running_;  ///< By their frames.
-  // Up to half of a stack that oneTBB has made for a suspend may be in use already.
-  landfall::detail::KnownStacks stacks_{
-      tbb::global_control::active_value(tbb::global_control::thread_stack_size) / 2};
   bool can_remind_ = true;
 
   Reminder reminder_{*this};
@@ -399,12 +316,6 @@ class ArenaTasks final : public ReadyQueue, private Job {
   std::atomic<bool> is_enqueued_{false};
   landfall::detail::BusyTime enqueued_for_;
   std::atomic<bool> is_runner_due_{false};
-  std::atomic<unsigned> unstarted_{0};  ///< Runners whose signals have been taken.
-  std::atomic<bool> is_passed_over_{false};
-  std::atomic<Clock::time_point> stall_ends_{};
-  std::atomic<std::uint64_t> last_stalled_job_{0};
-  std::atomic<bool> wakes_sleepers_{false};  ///< At once, since it has just had to.
-  Clock::time_point last_woken_at_{};
   std::atomic<bool> relaying_{true};
   std::atomic<bool> stopped_{false};
   std::atomic<unsigned> worker_count_{0};
@@ -412,9 +323,10 @@ class ArenaTasks final : public ReadyQueue, private Job {
   // Two, so that a reminder's pause delays no wake-up.
   std::optional<ThreadPool> relay_threads_{std::in_place, 2, WorkerClass::normal};
   std::shared_ptr<ReadyQueue> relay_ = relay_threads_->shared_state();
-  Watchdog watchdog_{jobs_,
-                     "every thread of the oneTBB arena is busy or waits. Inside a callback or a "
-                     "node with a priority, wait for a callback only with tbb::task::suspend"};
+  landfall::detail::StallWarning warning_{
+      jobs_,
+      "every thread of the oneTBB arena is busy or waits. Wait with tbb::task::suspend, or wrap "
+      "the callback that is waited for in landfall::AtOnce"};
   std::shared_ptr<ArenaTasks> self_;
   const ArenaTasks* abandoned_before_ = nullptr;
 };

@@ -1,12 +1,9 @@
 #pragma once
 
-#include <algorithm>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <mutex>
-#include <span>
-#include <thread>
 #include <utility>
 
 #include "landfall/job_stack.hpp"
@@ -26,32 +23,11 @@ class WaitingJobs {
   Job* pop(std::atomic<std::uint64_t>* number = nullptr) {
     if (size() == 0) return nullptr;
     const std::lock_guard lock(mutex_);
-    Batch& oldest = passed_.empty() ? taken_ : passed_;
-    if (oldest.empty()) oldest.append(incoming_.take());
-    if (oldest.empty() || is_halted_) return nullptr;
+    if (taken_.empty()) taken_.append(incoming_.take());
+    if (taken_.empty() || is_halted_) return nullptr;
     if (number != nullptr) number->store(popped_ + 1, std::memory_order_release);
     popped_.store(popped_ + 1, std::memory_order_release);
-    return oldest.pop();
-  }
-
-  /// The jobs that only wake one of these threads from `block_on`.
-  Batch take_those_that_wake(std::span<const std::thread::id> threads) {
-    Batch found;
-    const std::lock_guard lock(mutex_);
-    if (is_halted_) return found;
-    taken_.append(incoming_.take());
-    Batch rest;
-    while (Job* const job = taken_.pop()) {
-      const std::thread::id sleeper = job->sleeper();
-      if (std::ranges::find(threads, sleeper) != threads.end()) {
-        found.push(job);
-      } else {
-        (rest.empty() && sleeper == std::thread::id() ? passed_ : rest).push(job);
-      }
-    }
-    taken_.append(std::move(rest));
-    popped_ += found.size();
-    return found;
+    return taken_.pop();
   }
 
   /// From now on `pop` returns null.
@@ -72,7 +48,6 @@ class WaitingJobs {
   JobStack incoming_;
   std::atomic<std::uint64_t> pushed_{0};
   alignas(64) std::mutex mutex_;
-  Batch passed_;  ///< The oldest, which are known to wake nobody, so that no search repeats them.
   Batch taken_;
   std::atomic<std::uint64_t> popped_{0};
   bool is_halted_ = false;

@@ -1,0 +1,7 @@
+#include "landfall/task_groups.hpp"
+
+namespace landfall::detail {
+
+constinit thread_local const TaskGroups* TaskGroups::innermost_ = nullptr;
+
+}  // namespace landfall::detail
