@@ -152,7 +152,7 @@ TEST_F(Tomography, ARankThatJoinsWhileTheOthersFinishSucceeds) {
   }
 }
 
-TEST_F(Tomography, ARestartedRankSucceedsOnlyIfItsOwnJobHasFinished) {
+TEST_F(Tomography, ARestartAfterTheJobsEndFailsWhateverResultsItsFolderHas) {
   for (const bool finishes : {true, false}) {
     // The second job finds the first one's results in its folder.
     launch::Command words = command("result");
@@ -162,7 +162,8 @@ TEST_F(Tomography, ARestartedRankSucceedsOnlyIfItsOwnJobHasFinished) {
     for (const Rank rank : {0, 1}) ASSERT_EQ(job.wait(rank, 120s).value().ok(), finishes);
     if (!finishes) job.retire({0, 1});
     job.restart(1);
-    EXPECT_EQ(job.wait(1, 120s).value().ok(), finishes) << job.errors(1);
+    EXPECT_FALSE(job.wait(1, 120s).value().ok()) << job.errors(1);
+    EXPECT_EQ(job.errors(1).find("final commit") != std::string::npos, finishes) << job.errors(1);
   }
 }
 

@@ -6,6 +6,7 @@ read -ra flags <<<"$(pkg-config --cflags --libs landfall)"
 for compiler in gcc clang 'g++ -x c++' 'clang++ -x c++'; do
   for level in -O0 -O2; do
     read -ra words <<<"$compiler $level -Wall -Wextra -Werror"
+    rm -f bare_close  # The last one may still be open.
     compile bare_close "${words[@]}" "$here/bare_close.c" "${flags[@]}"
     for use in checks keeps drops casts; do
       [[ $use == checks || $use == keeps ]] && expected=0 || expected=79

@@ -105,23 +105,27 @@ rule(has_rival or done, "nobody finished")
 rule(has_rival or not done or not glob.glob("saves/checkpoint-[1-9]*"), "finish left a checkpoint")
 failed = {life for _, life, _ in lines["failed"]}
 
-# The final commit was made in a view whose members all called finish, up to the first to succeed.
+# The final commit was made between the first call of finish, and the first view to learn of it.
 killed = {pids.get(words[0]) for _, _, words in lines["killed"]}
-finishers_in: defaultdict[int, set[int]] = defaultdict(set)
-for _, life, words in lines["finish"]:
-    if run[life] == "0":
-        finishers_in[int(words[0])].add(life)
-first_success = min(
-    (int(words[0]) for _, life, words in lines["finished"] if (run[life], words[1]) == ("0", "ok")),
-    default=1 << 64,
-)
-last_views = [
-    lives
-    for each, lives in finishers_in.items()
-    if each <= first_success and len(lives) == agreed["view", "0", str(each)][1].count(",")
-]
+
+
+def views_of(verb: str, *result: str) -> list[int]:
+    return [
+        int(words[0])
+        for _, life, words in lines[verb]
+        if run[life] == "0" and tuple(words[1 : 1 + len(result)]) == result
+    ]
+
+
+def members_of(number: int) -> set[int]:
+    return {life for key, life in holders.items() if key[:2] == ("0", str(number))}
+
+
+began_in = min(views_of("finish"), default=1 << 64)
+learnt_in = min(views_of("finished", "ok") + views_of("restored", "ok", "2"), default=1 << 64)
+last_views = [members_of(each) for each in views_of("view") if began_in <= each <= learnt_in]
 may_lack_results = any(lives - done or lives & killed for lives in last_views)
-lacks_results = last_views and all(lives - done for lives in last_views)
+lacks_results = any(members_of(each) - done for each in views_of("finished", "ok"))
 
 for _, _, (name, status, pid) in lines["status"]:
     if name == "launcher0" and may_lack_results:
