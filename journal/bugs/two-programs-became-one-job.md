@@ -17,8 +17,9 @@ and answer with it. The founding entry of the log has it too, and replacements a
 | With no build id, a hash of the code in memory | A breakpoint changes it, and it misses programs that differ only in their data |
 | The program headers beside the file's hash, for `ld.so ./program`, where `/proc/self/exe` is the loader | Two programs that differed in one constant had the same headers, and swapped messages. That start is now refused |
 
-**A mistake on the way.** A rank's copy of the log rebuilt the founding entry without its text. Its digest then differed from
-the keeper's, and no keeper became sure. Two tests of `Rejoin` showed it.
+**Two mistakes on the way.** A rank's copy of the log rebuilt the founding entry without its text. Its digest then differed from
+the keeper's, and no keeper became sure. Two tests of `Rejoin` showed it. Then a founder that had the executable under another
+name made another text, with the same effect. The copies now leave that name out (`leftovers/renamed_program_gets_no_view`).
 
 **The log stays in format 1.** Every entry has always had a text, which was empty in `found`. An empty one checks nothing.
 

@@ -158,8 +158,28 @@ Rank slurm_block_size() {
   return std::clamp<Rank>(ranks, 1, max_ranks);
 }
 
+/// Slurm may number its tasks in another order than its variables give, as 26.05 does by topology.
+void check_slurms_order(std::string_view host_list, std::string_view node_list) {
+  Rank task = 0;
+  std::uint32_t node = 0;
+  if (is_under_another_launcher() || find({"LANDFALL_RANK"}) || !find({"SLURM_STEP_NODELIST"}) ||
+      !read({"SLURM_PROCID"}, task) || !read({"SLURM_NODEID"}, node)) {
+    return;
+  }
+  const std::vector<HostSlot> slots = parse_hosts(host_list, "Slurm's node list");
+  const std::vector<std::string> nodes = expand_node_list(node_list);
+  if (task >= slots.size() || node >= nodes.size() ||
+      slots[task].host == absl::AsciiStrToLower(nodes[node])) {
+    return;
+  }
+  refuse(
+      "Slurm has started task {} on {}, but its node list puts that task on {}. Give srun "
+      "--distribution=block, or set LANDFALL_JOB_DIR, which a heterogeneous step needs in any case",
+      task, nodes[node], slots[task].host);
+}
+
 /// Given only a secret file, a Slurm step uses its node list as the hosts file.
-void read_slurm_hosts(Options& options) {
+void read_slurm_hosts(Options& options, bool is_a_rank = true) {
   const auto nodes = find({"SLURM_STEP_NODELIST", "SLURM_JOB_NODELIST"});
   const auto tasks = find({"SLURM_STEP_TASKS_PER_NODE", "SLURM_TASKS_PER_NODE"});
   const bool has_other_rendezvous =
@@ -167,6 +187,7 @@ void read_slurm_hosts(Options& options) {
   if (nodes && tasks && !has_other_rendezvous && !options.secret_file.empty() &&
       !runs_by_itself()) {
     options.host_list = hosts_from_slurm(nodes->value, tasks->value, slurm_block_size());
+    if (is_a_rank) check_slurms_order(options.host_list, nodes->value);
   }
 }
 
@@ -359,7 +380,7 @@ Options options_for_a_tool() {
 Options job_from_environment() {
   Options options;
   bootstrap::read_rendezvous(options);
-  bootstrap::read_slurm_hosts(options);
+  bootstrap::read_slurm_hosts(options, /*is_a_rank=*/false);
   bootstrap::read({"LANDFALL_JOB_ID"}, options.job_id);
   bootstrap::read({"LANDFALL_SIZE"}, options.size);
   options.stage = bootstrap::launchers_variable("LANDFALL_STAGE");

@@ -26,6 +26,7 @@ namespace {
 
 constexpr std::size_t identity_bytes = 16;
 constexpr std::size_t longest_name_bytes = 64;
+constexpr std::string_view before_file_name = " of ";
 
 using Bytes = std::span<const std::byte>;
 
@@ -105,9 +106,8 @@ std::string this_executable() {
   const dl_phdr_info executable = loaded_executable();
   const std::string id = build_id_of(executable);
   const std::string build = id.empty() ? "hash " + hash_of(executable) : "build " + id;
-  return fmt::format("{:016x} {} ({:.18})", hash_of_stage(build),
-                     std::string_view(program_invocation_short_name).substr(0, longest_name_bytes),
-                     build);
+  return fmt::format("{:016x} {:.18}{}{}", hash_of_stage(build), build, before_file_name,
+                     std::string_view(program_invocation_short_name).substr(0, longest_name_bytes));
 }
 
 std::string name_of(std::string_view program) {
@@ -128,6 +128,10 @@ std::string program_of(const Options& options) {
 
 bool is_same_program(std::string_view one, std::string_view other) {
   return one.substr(0, identity_bytes) == other.substr(0, identity_bytes);
+}
+
+std::string_view without_file_name(std::string_view program) {
+  return program.substr(0, program.find(before_file_name));
 }
 
 void refuse_other_program(std::string_view subject, std::string_view program,

@@ -16,6 +16,8 @@ inline constexpr std::size_t longest_program_bytes = 124;
 std::string program_of(const Options& options);
 
 bool is_same_program(std::string_view one, std::string_view other);
+/// The part that is the same in all processes of one program.
+std::string_view without_file_name(std::string_view program);
 
 /// Each subject is such as "rank 3". Throws `join_failed`, and names both programs.
 [[noreturn]] void refuse_other_program(std::string_view subject, std::string_view program,

@@ -56,7 +56,8 @@ void call_to_abort(bootstrap::RpcLoop& rpc, const History& log) {
 void request_abort(const bootstrap::PrivateFolder& folder, const Entry& abort) try {
   const std::string bytes = encode(abort);
   for (std::uint64_t number = 0;; ++number) {
-    folder.write_once(file_of_abort(number), bytes);
+    // The caller exits in a moment, and a file that a crash has emptied is passed over.
+    folder.write_once(file_of_abort(number), bytes, bootstrap::Flush::no);
     if (folder.read(file_of_abort(number)).value_or(bytes) == bytes) return;
   }
 } catch (const Exception&) {

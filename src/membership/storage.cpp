@@ -35,6 +35,14 @@ std::vector<Entry> read_some(std::uint64_t from, At at) {
   return entries;
 }
 
+/// A flush would slow each commit, and the ranks have copies. So an entry of up to one page is not
+/// flushed, and a crash of its writer's host leaves it whole or blank.
+constexpr std::size_t most_unflushed_bytes = 4096;
+
+bool is_blank(std::string_view bytes) {
+  return bytes.find_first_not_of('\0') == std::string_view::npos;
+}
+
 class FolderStorage final : public Storage {
  public:
   explicit FolderStorage(const std::string& path) : folder_(path) { folder_.claim(); }
@@ -42,7 +50,7 @@ class FolderStorage final : public Storage {
   std::vector<Entry> read(std::uint64_t from) override {
     return read_some(from, [this](std::uint64_t index) -> std::optional<Entry> {
       const auto bytes = folder_.read(file_of_entry(index));
-      if (!bytes) return std::nullopt;
+      if (!bytes || is_blank(*bytes)) return std::nullopt;
       const std::string path = folder_.path() + '/' + file_of_entry(index);
       std::vector<Entry> entries = decode(*bytes, path);
       if (entries.size() != 1) bootstrap::give_up("the job's log is damaged, in {}", path);
@@ -51,10 +59,26 @@ class FolderStorage final : public Storage {
   }
 
   void offer(std::uint64_t index, const Entry& entry) override {
-    folder_.write_once(file_of_entry(index), encode(entry));
+    using bootstrap::Flush;
+    const std::string name = file_of_entry(index);
+    const std::string bytes = encode(entry);
+    const std::optional<std::string> present = folder_.read(name);
+    if (!present) {
+      folder_.write_once(name, bytes, bytes.size() > most_unflushed_bytes ? Flush::yes : Flush::no);
+    } else if (is_blank(*present)) {
+      replace_blank(name, bytes);
+    }
   }
 
  private:
+  /// Removing it would let a slower writer remove the new entry too. So the writers first agree on
+  /// one under another name, and each then writes those same bytes.
+  void replace_blank(const std::string& name, const std::string& bytes) const {
+    const std::string choice = "new-" + name;
+    folder_.write_once(choice, bytes);
+    if (const auto chosen = folder_.read(choice)) folder_.write(name, *chosen);
+  }
+
   bootstrap::PrivateFolder folder_;
 };
 
@@ -182,14 +206,19 @@ class GuardedFolder final : public Storage {
 
  private:
   [[nodiscard]] std::uint64_t length_by_names() const {
-    std::uint64_t length = 0;
+    std::set<std::uint64_t, std::greater<>> indices;
     for (const std::string& name : folder_.names()) {
       if (!name.starts_with(entry_prefix)) continue;
       if (const auto index =
               bootstrap::parse_number<std::uint64_t>(name.substr(entry_prefix.size())))
-        length = std::max(length, *index + 1);
+        indices.insert(*index);
     }
-    return length;
+    // A blank entry at the end may be one that nobody has read, and that will never come back.
+    for (const std::uint64_t index : indices) {
+      const std::optional<std::string> bytes = folder_.read(file_of_entry(index));
+      if (!bytes || !is_blank(*bytes)) return index + 1;
+    }
+    return 0;
   }
 
   /// A gap is not the log's end. An entry that was written there would fork the log.

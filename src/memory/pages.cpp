@@ -10,6 +10,11 @@
 #include "memory/guarded.hpp"
 #include "memory/overlapping_writes.hpp"
 
+// The headers of Linux before 5.14 lack it. Such a kernel refuses the advice.
+#ifndef MADV_POPULATE_WRITE
+#define MADV_POPULATE_WRITE 23
+#endif
+
 namespace landfall::memory {
 namespace {
 

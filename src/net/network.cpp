@@ -11,6 +11,11 @@
 #include <array>
 #include <cerrno>
 
+// The headers of Linux before 5.15 lack it, as RHEL 9's do. Such a kernel refuses the option.
+#ifndef SO_BUF_LOCK
+#define SO_BUF_LOCK 72
+#endif
+
 namespace landfall::net {
 
 using protocol::Moved;
@@ -122,7 +127,7 @@ class Network::TcpSocket final : public protocol::Socket {
         std::max(bytes, least_flowing_bytes()) / 2);  // The kernel doubles it.
   }
 
-  /// A program may ask for only so much. From Linux 5.14 the kernel can then size it again.
+  /// A program may ask for only so much. From Linux 5.15 the kernel can then size it again.
   void lift_held_limit() override {
     set(SOL_SOCKET, SO_SNDBUF, most_unsent_chunk_bytes);
     set(SOL_SOCKET, SO_BUF_LOCK, 0);

@@ -4,6 +4,7 @@
 
 #include "landfall/c_handles.hpp"
 #include "landfall/landfall.hpp"
+#include "landfall/status.hpp"
 #include "tests/bootstrap/joining.hpp"
 
 namespace landfall::test {
@@ -257,6 +258,29 @@ TEST(Options, SlurmsRanksFollowItsDistribution) {
   EXPECT_EQ(hosts_under("cyclic:block"), "a slots=1\nb slots=1\na slots=1\na slots=1\n");
   EXPECT_EQ(hosts_under("plane"), "a slots=2\nb slots=1\na slots=1\n");
   EXPECT_THAT([&] { hosts_under("arbitrary"); }, FailsSaying("arbitrary", "LANDFALL_JOB_DIR"));
+}
+
+TEST(Options, ATaskThatIsNotWhereTheNodeListPutsItIsRefused) {
+  Variables variables{{"SLURM_JOB_ID", "7"},
+                      {"SLURM_STEP_ID", "0"},
+                      {"SLURM_STEP_NUM_TASKS", "4"},
+                      {"SLURM_STEP_NODELIST", "Node[1-2]"},
+                      {"SLURM_STEP_TASKS_PER_NODE", "2(x2)"},
+                      {"SLURM_PROCID", "1"},
+                      {"SLURM_NODEID", "0"},
+                      {"LANDFALL_SECRET_FILE", "secret"}};
+  EXPECT_THAT(place_from(variables), testing::Pair(1, 4));
+  variables["SLURM_NODEID"] = "1";
+  EXPECT_THAT([&] { place_from(variables); },
+              FailsSaying("task 1 on Node2", "--distribution=block"));
+  EXPECT_EQ(with_environment(variables, job_from_environment).host_list,
+            "Node1 slots=2\nNode2 slots=2\n");
+  for (const Variables::value_type& other_order :
+       {Variables::value_type{"SLURM_DISTRIBUTION", "cyclic"}, {"LANDFALL_JOB_DIR", "job"}}) {
+    Variables more = variables;
+    more.insert(other_order);
+    EXPECT_THAT(place_from(more), testing::Pair(1, 4));
+  }
 }
 
 TEST(Options, ABatchScriptIsNoRankOfItsAllocation) {

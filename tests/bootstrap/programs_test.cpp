@@ -13,7 +13,6 @@ enum class Meeting : std::uint8_t { folder, hosts_file, host_list };
 
 class OneProgram : public testing::TestWithParam<Meeting> {
  protected:
-  /// The `join_timeout` is far off, so only a refusal ends a `join` within a test's patience.
   Options options(Rank rank, Rank size, const std::string& program) {
     const std::string hosts = fmt::format("localhost slots={}\n", size);
     if (!std::filesystem::exists(files_.path("hosts"))) files_.write_hosts(hosts);
@@ -26,7 +25,7 @@ class OneProgram : public testing::TestWithParam<Meeting> {
       options.host_list = hosts;
     }
     options.program = program;
-    options.join_timeout = 10min;
+    options.join_timeout = 60s;
     return options;
   }
 
@@ -66,6 +65,7 @@ TEST_P(OneProgram, AStrangerDeepInTheTreeEndsEveryJoin) {
   for (Rank rank = 0; rank < size; ++rank) {
     if (rank != stranger) joinings[rank] = start(options(rank, size, "solver"));
   }
+  if (GetParam() == Meeting::folder) await_card(options(0, size, ""));
   ASSERT_TRUE(eventually([&] {
     const std::vector<RankStatus> ranks = ask_status(options(0, size, ""), 1s);
     return std::ranges::count(ranks, RankStatus::State::joining, &RankStatus::state) == size - 1;

@@ -209,6 +209,28 @@ TEST(LogInAFolder, OfALauncherGivesNoLostIndexOutAgain) {
   EXPECT_EQ(command.length(), 3U);
 }
 
+TEST(LogInAFolder, GivesAnEntryThatACrashLeftBlankToOneOfManyWriters) {
+  for (const std::string& blank : {std::string(), std::string(92, '\0')}) {
+    const test::TemporaryFolder folder;
+    storage_in_folder(folder.path())->offer(0, {Kind::found, founders()});
+    bootstrap::PrivateFolder(folder.path()).write("log-1", blank);
+    const Options job{.size = 4, .job_dir = folder.path()};
+    EXPECT_THAT(storage_of(job)->read(1), IsEmpty());
+    std::array<std::uint64_t, 16> seen{};
+    {
+      std::vector<std::jthread> writers;
+      for (std::uint64_t number = 0; number < seen.size(); ++number) {
+        writers.emplace_back([&, number] {
+          const auto storage = storage_in_folder(folder.path());
+          storage->offer(1, {Kind::view, {process(0)}, number});
+          seen[number] = storage->read(1).at(0).number;
+        });
+      }
+    }
+    EXPECT_THAT(seen, testing::Each(storage_in_folder(folder.path())->read(1).at(0).number));
+  }
+}
+
 TEST(LogInAFolder, KeepsAbortsPastADamagedOne) {
   const test::TemporaryFolder folder;
   const bootstrap::PrivateFolder files(folder.path());

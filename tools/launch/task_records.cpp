@@ -276,6 +276,7 @@ void report_stops(const fs::path& job_dir, Rank task, pid_t shell) {
 }
 
 JobStatus status_of_tasks(const fs::path& job_dir, int step_status, bool has_seen_all) {
+  bootstrap::PrivateFolder(job_dir).catch_up();
   membership::Log log(membership::storage_in_folder(job_dir));
   log.refresh();
   if (step_status != 0) return {log.abort() ? static_cast<int>(log.abort()->number) : step_status};

@@ -60,9 +60,10 @@ class JobFolder final : public Directory {
 
   void publish(Rank rank, const Endpoints& endpoints) override {
     patiently([&] {
-      stage_.write(endpoints_file(rank), format_endpoints(endpoints));
+      // These are of no use once the rank's host has crashed.
+      stage_.write(endpoints_file(rank), format_endpoints(endpoints), Flush::no);
       if (!stage_name_.empty() || folder_.has(stage_file(rank)))
-        folder_.write(stage_file(rank), stage_name_);
+        folder_.write(stage_file(rank), stage_name_, Flush::no);
     });
   }
 

@@ -6,14 +6,15 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 
 #include "bootstrap/directory/full_folder.hpp"
+#include "bootstrap/directory/stale_names.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/text.hpp"
 #include "os/descriptor.hpp"
+#include "os/rename.hpp"
 
 namespace landfall::bootstrap {
 namespace {
@@ -29,7 +30,10 @@ bool write_all(int file, std::string_view text) {
   return true;
 }
 
-/// Opening the folder anew makes an NFS client forget that a file was absent.
+/// Some file systems cannot flush at all.
+bool flush_data(int file) { return ::fdatasync(file) == 0 || errno == EINVAL; }
+
+/// Opening the folder anew makes an NFS client ask whether it has changed.
 os::Descriptor open_folder(const std::string& path) {
   os::Descriptor folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!folder) refuse("cannot open the job folder {}: {}", path, errno_text());
@@ -65,8 +69,13 @@ void PrivateFolder::claim() {
   is_claimed_ = true;
 }
 
+void PrivateFolder::catch_up() const { forget_absences(open_folder(path_), path_); }
+
 bool PrivateFolder::has(const std::string& name) const {
-  return ::faccessat(open_folder(path_).get(), name.c_str(), F_OK, 0) == 0;
+  const os::Descriptor folder = open_folder(path_);
+  if (::faccessat(folder.get(), name.c_str(), F_OK, 0) == 0) return true;
+  doubt_absence(folder, path_, name);
+  return false;
 }
 
 std::vector<std::string> PrivateFolder::names() const {
@@ -85,8 +94,10 @@ std::optional<std::string> PrivateFolder::read(const std::string& name) const {
       ::openat(folder.get(), name.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   const auto fail = [&]() -> std::optional<std::string> {
     // On NFS, a file that another host has just replaced is stale for a moment.
-    if (errno == ENOENT || errno == ESTALE) return std::nullopt;
-    refuse("cannot read the job file {}: {}", path_of(name), errno_text());
+    if (errno != ENOENT && errno != ESTALE)
+      refuse("cannot read the job file {}: {}", path_of(name), errno_text());
+    doubt_absence(folder, path_, name);
+    return std::nullopt;
   };
   struct stat status {};
   if (!file || ::fstat(file.get(), &status) != 0) return fail();
@@ -104,14 +115,15 @@ std::optional<std::string> PrivateFolder::read(const std::string& name) const {
   return contents;
 }
 
-void PrivateFolder::write(const std::string& name, const std::string& contents) const {
-  const std::string draft = write_draft(contents);
-  if (std::rename(draft.c_str(), path_of(name).c_str()) != 0) give_up_on(draft);
+void PrivateFolder::write(const std::string& name, const std::string& contents, Flush flush) const {
+  const std::string draft = write_draft(contents, flush);
+  if (!os::rename_draft(draft, path_of(name))) give_up_on(draft);
 }
 
-void PrivateFolder::write_once(const std::string& name, const std::string& contents) const {
+void PrivateFolder::write_once(const std::string& name, const std::string& contents,
+                               Flush flush) const {
   if (has(name)) return;
-  const std::string draft = write_draft(contents);
+  const std::string draft = write_draft(contents, flush);
   if (::link(draft.c_str(), path_of(name).c_str()) != 0 && errno != EEXIST) give_up_on(draft);
   ::unlink(draft.c_str());
 }
@@ -128,11 +140,12 @@ bool PrivateFolder::is_own(uid_t owner) const {
   return is_same;
 }
 
-std::string PrivateFolder::write_draft(const std::string& contents) const {
+std::string PrivateFolder::write_draft(const std::string& contents, Flush flush) const {
   std::string path = path_of(".draft-XXXXXX");
   const int file = ::mkostemp(path.data(), O_CLOEXEC);
   if (file < 0) fail_to_write();
-  if (!write_all(file, contents)) {
+  const bool needs_flush = flush == Flush::yes && !contents.empty();
+  if (!write_all(file, contents) || (needs_flush && !flush_data(file))) {
     const os::Descriptor closed_after_the_report(file);
     give_up_on(path);
   }

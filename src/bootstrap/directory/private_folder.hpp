@@ -2,12 +2,17 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
 namespace landfall::bootstrap {
+
+/// After a crash of its host, a file that was not flushed may be there with no bytes, or with
+/// zeros.
+enum class Flush : std::uint8_t { yes, no };
 
 /// Small files that the ranks of a job share, perhaps over a network file system. No reader sees
 /// half a file, and only this user can read one.
@@ -19,19 +24,23 @@ class PrivateFolder {
   void claim();
 
   [[nodiscard]] const std::string& path() const { return path_; }
+  /// Over NFS, a new file can stay unseen by `names`, and by `has` and `read` until they have
+  /// missed it for a second. A caller that looks only once calls this first.
+  void catch_up() const;
   [[nodiscard]] bool has(const std::string& name) const;
   [[nodiscard]] std::vector<std::string> names() const;
   /// Empty if the file is not there.
   [[nodiscard]] std::optional<std::string> read(const std::string& name) const;
 
-  void write(const std::string& name, const std::string& contents) const;
+  void write(const std::string& name, const std::string& contents, Flush flush = Flush::yes) const;
   /// Of many ranks that try at once, one wins.
-  void write_once(const std::string& name, const std::string& contents) const;
+  void write_once(const std::string& name, const std::string& contents,
+                  Flush flush = Flush::yes) const;
 
  private:
   [[nodiscard]] std::string path_of(const std::string& name) const { return path_ + '/' + name; }
   [[nodiscard]] bool is_own(uid_t owner) const;
-  [[nodiscard]] std::string write_draft(const std::string& contents) const;
+  [[nodiscard]] std::string write_draft(const std::string& contents, Flush flush) const;
   [[noreturn]] void give_up_on(const std::string& draft) const;
   [[noreturn]] void fail_to_write() const;
 

@@ -67,6 +67,11 @@ void ProgramCheck::refuse() {
     }
     joiner_.rpc.wait_for(20ms);
   }
+  // One that has taken the call may only be slow.
+  while (joiner_.rpc.has_calls() && !std::ranges::all_of(neighbours, is_informed) &&
+         Clock::now() < joiner_.deadline()) {
+    joiner_.rpc.wait_for(20ms);
+  }
   joiner_.rpc.abandon_calls();
   refuse_other_program(fmt::format("rank {}", own), claims_[0].program(),
                        fmt::format("rank {}", claims_[1].rank), claims_[1].program());

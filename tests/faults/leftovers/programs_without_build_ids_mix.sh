@@ -12,7 +12,7 @@ pair() { run log -n 2 -- sh -c 'program=$0; [ "$LANDFALL_RANK" = 0 ] || program=
 pair mesher copy || bug "one program was refused: $(first log 'greeter: ')"
 ! pair mesher solver "$loader" && has log 'no build id' || bug "two programs were let in under $loader"
 ! pair mesher solver && ! has log heard || bug "two programs swapped messages"
-has log 'mesher .*solver|solver .*mesher' || bug "the refusal does not name both: $(first log 'greeter: ')"
+has log 'mesher.*solver|solver.*mesher' || bug "the refusal does not name both: $(first log 'greeter: ')"
 refusal=$(first log 'greeter: ')
 LANDFALL_PROGRAM=coupled pair mesher solver && has log 'program 2 heard program 1' || bug "LANDFALL_PROGRAM was not heeded"
 holds "$refusal"

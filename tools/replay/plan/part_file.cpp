@@ -11,6 +11,7 @@
 
 #include <fmt/format.h>
 
+#include "os/rename.hpp"
 #include "replay/graph/graph.hpp"
 
 namespace landfall::replay {
@@ -120,7 +121,8 @@ void write_part(const std::filesystem::path& folder, const Part& part) {
   put(file, &crc);
   file.close();
   if (!file) throw std::system_error(errno, std::generic_category(), "cannot write " + unfinished);
-  std::filesystem::rename(unfinished, path);
+  if (!os::rename_draft(unfinished, path))
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
 }
 
 Part read_part(const std::filesystem::path& folder, Rank rank) {
