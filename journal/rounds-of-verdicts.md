@@ -13,6 +13,8 @@ All trials below are model-made.
 
 The first two rows share one model, and the last is `tests/membership/arbiter_test.cpp`, which grew from it.
 
+With 500 real processes, the script with a pause between two reports retired only the cut-off rank, after 9.6 s (one run).
+
 **Why proofs and not a timer.** The prototype would have broken the tests' 12 s from a partition to the next view. The
 heartbeats already date a proof of every rank, so a rank can know within a few ticks that a peer has run since the
 question. Only the peers that are really cut off take the detection time, and that has nearly passed when the first

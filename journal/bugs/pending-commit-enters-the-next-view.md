@@ -15,5 +15,9 @@ a hash of every note. The log's format is unchanged.
 **Test.** `keeper/pending_commit_enters_the_next_view`, `Keepers.EnterACommitInNoViewButItsOwn`,
 `Keepers.ConfirmOnlyOneOfTwoNotesForANumber` and `Views.RefuseARepeatedNumberWithAnotherNote`.
 
+`whole_record` had missed it, since its members waited for every commit. With `IMPATIENT=1` they do not, and it finds the
+loss on 0.5 in 2 of 2 runs. Members that each chose at random did not find it (0 of 2): one that waits holds the view back
+until the commit is settled. `views.pml` finds it with `UNNAMED_VIEW`.
+
 **Not taken.** A five-line prototype had the rank report only commits of the report's view. It lost none in 600 rounds,
 but left the keeper unable to check.

@@ -365,9 +365,16 @@ def check_history() -> None:
             line,
             refused.get(line["name"], line),
         )
+    # One that closed or exited by itself has handed its copies over, and so excuses nothing.
+    harmed = {line["life"] for line in by_verb["pause"] + by_verb["cut"]}
+    harmed |= {life for life, end in ended.items() if end["status"] < 0}
     for post, done in by_kind["restore"]:
         holders = members.get(max((view for view in safe if view < post["view"]), default=0), [])
-        gone = {int(name.split(".")[0]) for name in set(holders) - set(members[post["view"]])}
+        gone = {
+            int(name.split(".")[0])
+            for name in set(holders) - set(members[post["view"]])
+            if name not in life_named or life_named[name] in harmed
+        }
         lost_hosts = {line["host"] for line in by_verb["start"] if line["rank"] in gone}
         may_be_lost = job.fields["kept"] == "memory" and len(lost_hosts) > 1
         rule(

@@ -38,6 +38,8 @@ KEPT = os.environ.get("KEPT", dice.choice(["commits", "memory", "folder"]))
 COMMON = {
     "SOLVER": SOLVER,
     "COMMITS": int(KEPT == "commits"),
+    # Members that do not always wait for a commit or a save. That ends views, which no hiccup may do.
+    "IMPATIENT": os.environ.get("IMPATIENT", int(SEED // 10 % 2 == 1 and PROFILE != "hiccups")),
     "BIG": dice.choice([1 << 20, 3 << 20, 6 << 20]),
     "FOLDER": os.path.abspath("saves") if KEPT == "folder" else "",
 }

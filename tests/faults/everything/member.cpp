@@ -20,6 +20,7 @@ bool planted(std::string_view name) { return getenv("PLANT") && name == getenv("
 const u64 life = setting("LIFE"), at_once_share = setting("AT_ONCE"), big = setting("BIG", 3 << 20);
 const u64 depth = setting("DEPTH", 3);
 const bool is_solver = setting("SOLVER"), commits = setting("COMMITS");
+const bool is_impatient = setting("IMPATIENT");
 const bool plants_late = planted("late"), plants_byte = planted("byte");
 constexpr PartId part_count = 7;
 constexpr u64 key_count = 4, job_slots = 1 << 16;
@@ -386,22 +387,24 @@ bool save(const View& view, Checkpoints& checkpoints, u64 step, const std::vecto
           Tally& tally) {
   const u64 name = view.number() << 32 | step;  // Later ones are higher.
   const u64 id = begin(commits ? "commit" : "save", "view=%lu name=%lu", view.number(), name);
-  const auto done = [&](Completion result) {
-    end(id, result.error, "delivery=%d", int(result.delivery));
-    if (result.ok()) note("%s", "saved"), trap(after_save);
-    tally.take(result.ok() || result.error.code == ErrorCode::save_skipped ||
-               result.error.code == ErrorCode::no_keeper);
-  };
   std::vector<std::shared_ptr<Words>> kept;
   std::vector<SavedBlock> blocks;
   blocks.reserve(mine.size());
   for (const PartId part : mine)
     blocks.push_back(
         {part, name, *kept.emplace_back(pattern(name + part, words_for(name + part)))});
+  const auto done = [id, kept, &tally](Completion result) {
+    end(id, result.error, "delivery=%d", int(result.delivery));
+    if (result.ok()) note("%s", "saved"), trap(after_save);
+    tally.take(result.ok() || result.error.code == ErrorCode::save_skipped ||
+               result.error.code == ErrorCode::no_keeper);
+  };
   tally.add();
   commits ? view.commit({step, std::to_string(name)}, done) : checkpoints.save(name, blocks, done);
   if (orders[trap_point] == in_save)
     sleep_for(dice(8000) * 1us), orders[trap_point] = 0, kill(getpid(), orders[trap_signal]);
+  // A request outlasts its view only if no member waits, so they often choose alike.
+  if (is_impatient && ((mix(name) >> 8) % 4 == 0 || dice(30) == 0)) return false;
   return tally.wait();
 }
 
@@ -433,6 +436,10 @@ void work(const View& view, Checkpoints& checkpoints) {
     });
     if (!tally.wait()) return;
   }
+  // The same number with a new note, as after moving the copies.
+  if (is_impatient && commits && step > 0 &&
+      (!save(view, checkpoints, step, mine, tally) || number % 2 == 0))
+    return;
   stand(view.channel(), number);
   const Store store(view.channel(1));
   if (!is_solver) publish(store, number, 0);

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Messages, the store, collectives, views, commits and checkpoints in one job under random faults, judged from one record.
 # SEED and SPAN, in seconds, choose the run. KEEP=folder keeps the record there. PLANT=late or PLANT=byte plants a fault.
+# With IMPATIENT=1, or in every other ten seeds, the members ask for views while commits and saves are pending.
 # Heavy: it is a search, whose runs differ.
 source "$(dirname "$0")/../core/lib.sh"
 if [[ -n ${KEEP:-} ]]; then mkdir -p "$KEEP" && cd "$KEEP" || exit 2; fi
