@@ -29,5 +29,5 @@ run knows a checkpoint of its own that never reached the log.
 false alarm in 240 runs: a run began again after another had finished, and its new first step had
 the name of its old one. Names now begin with the view's number.
 
-Nothing has run on NFS or Lustre.
+[A later change](what-a-run-may-save-over.md) gave the empty folder a start file, and ran it on NFS. Nothing has run on Lustre.
 The code allows for a rename that NFS repeats, and for a client's stale view of a name.

@@ -97,6 +97,9 @@ void refresh_names(const fs::path& path, fs::path from) {
   for (int links_left = MAXSYMLINKS; !names.empty();) {
     const fs::path next = from / names.front();
     names.pop_front();
+    // NFSv3 misses a change in the same tick of the server's clock as the last. But a client asks
+    // again before it says that a name is taken. A folder cannot be linked, so this makes nothing.
+    std::ignore = ::link("/", next.c_str());
     std::error_code is_no_link;
     const fs::path target = fs::read_symlink(next, is_no_link);
     // A link of /proc leads to an open folder, whatever that is called by now.
@@ -115,7 +118,7 @@ void refresh_names(const fs::path& path, fs::path from) {
 
 std::optional<std::vector<std::string>> names_in(const fs::path& path) {
   const int descriptor = ::openat(AT_FDCWD, path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0 && (errno == ENOENT || errno == ESTALE)) return std::nullopt;
+  if (descriptor < 0 && errno == ENOENT) return std::nullopt;
   os::Descriptor opened(descriptor);
   if (!opened) fail_to("read", path);
   // NFSv3 would keep its last listing after a change within the same tick of the server's clock.
@@ -140,7 +143,7 @@ std::optional<std::uint64_t> size_of(const fs::path& path) {
   const os::Descriptor file(TEMP_FAILURE_RETRY(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
   struct stat status {};
   if (file && ::fstat(file.get(), &status) == 0) return status.st_size;
-  if (errno != ENOENT && errno != ENOTDIR && errno != ESTALE) fail_to("read", path);
+  if (errno != ENOENT && errno != ENOTDIR) fail_to("read", path);
   return std::nullopt;
 }
 

@@ -192,10 +192,14 @@ wire::Letter KeeperLine::call(wire::Letter letter, std::vector<wire::Member> rel
   // The last keeper must not take this process's end for that of a follower.
   if (life != 0 && std::exchange(last_life_, life) != life) lifeline_.let_go();
   if (!outcome.is(wire::Verdict::accepted) && !outcome.is(wire::Verdict::lost)) {
+    // A rank that was asked to put the call through answers for itself if it cannot.
+    const char* const refusal = std::ranges::count(endpoints, outcome.remote) > 0
+                                    ? "what listens there is no keeper"
+                                    : "not even through another rank";
     throw KeeperUnreachable(fmt::format(
         "the job's keeper does not answer ({}): check that it runs, {}and that its host lets calls "
         "in",
-        outcome.problem.empty() ? "what listens there is no keeper" : outcome.problem,
+        outcome.problem.empty() ? refusal : outcome.problem,
         job_dir_.empty() ? "that LANDFALL_KEEPER names it, " : ""));
   }
   must_look_ = false;

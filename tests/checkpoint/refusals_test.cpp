@@ -72,23 +72,28 @@ TEST_F(Refusal, ADamagedFolderStaysUntilItIsMovedAside) {
 TEST_F(Refusal, NoErrorOfTheFileServerIsTakenForDamage) {
   Job(1, options_).start_and_save(10);
   Job job(1, options_);
-  int failures = 0;
-  for (int chosen = 1;; ++chosen) {
-    SCOPED_TRACE(chosen);
-    std::atomic<int> count = 0;
-    job.next_view();
-    // The server stays away from that operation on.
-    std::optional<FileHook> hook(std::in_place, options_.folder,
-                                 [&](const std::string&) { return ++count >= chosen ? EIO : 0; });
-    const Error error = job.restore().front();
-    hook.reset();
-    if (count < chosen) break;
-    ++failures;
-    ASSERT_THAT(std::vector{error}, all_try_again("Input/output error"));
-    ASSERT_THAT(job.save(1), all_try_again("until `restore` has succeeded"));
+  for (const int number : {EIO, ESTALE}) {
+    int chosen = 1;
+    for (;; ++chosen) {
+      SCOPED_TRACE(chosen);
+      std::atomic<int> count = 0;
+      job.next_view();
+      // Every operation on a file fails from that one on, but the folder can still be listed.
+      std::optional<FileHook> hook(std::in_place, options_.folder + "/", [&](const std::string&) {
+        return ++count >= chosen ? number : 0;
+      });
+      const Error error = job.restore().front();
+      hook.reset();
+      if (count < chosen) break;
+      ASSERT_THAT(std::vector{error}, all_try_again(std::generic_category().message(number)));
+      ASSERT_THAT(job.save(1), all_try_again("until `restore` has succeeded"));
+    }
+    EXPECT_GT(chosen, 6);
+    EXPECT_EQ(job.step, 10);
   }
-  EXPECT_GT(failures, 10);
-  EXPECT_EQ(job.step, 10);
+  job.next_view();
+  const FileHook hook(options_.folder, refusing({"list"}, EIO));
+  EXPECT_THAT(job.restore(), all_try_again("Input/output error"));
 }
 
 TEST_F(Refusal, NoErrorOfTheFileServerInASaveEndsTheJob) {

@@ -11,5 +11,6 @@ kill -STOP "$job"
 if control; then sleep 3; else sleep 15; fi
 kill -CONT "$job"
 within 60 gone "$job" || bug "the job did not end"
+! has log 'is no keeper' || bug "a stopped keeper was taken for something else: $(first log 'is no keeper')"
 wait "$job" && has log 'sum [0-9]' && holds "the job outlasted the outage, and skipped $(grep -c 'is not saved' log) saves"
 bug "the job failed: $(first log 'survivor:')"

@@ -44,9 +44,10 @@ void say(const std::string& text) {
 bool failed(const std::string& call, const Error& error) {
   if (!error) return false;
   say(call + " failed: " + std::string(name_of(error.code)) + ": " + error.message);
-  if (error.code == ErrorCode::bad_checkpoint || error.code == ErrorCode::invalid_argument ||
-      error.code == ErrorCode::try_again || error.code == ErrorCode::save_skipped ||
-      (error.code == ErrorCode::no_keeper && call == "finish"))
+  // By name, so that it also builds against a release that lacks some of them.
+  const std::string_view code = name_of(error.code);
+  if (code == "bad_checkpoint" || code == "invalid_argument" || code == "try_again" ||
+      code == "save_skipped" || (code == "no_keeper" && call == "finish"))
     return true;
   throw Exception(error.code, error.message);
 }
