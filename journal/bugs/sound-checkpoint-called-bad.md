@@ -12,4 +12,5 @@ give `try_again`.
 **Test.** `sound_checkpoint_called_bad.sh`, `replay_gives_up_a_sound_checkpoint.sh` and
 `Refusal.NoErrorOfTheFileServerIsTakenForDamage`.
 
-**Tried.** The first fix still took `ESTALE` for a missing file.
+**Tried.** The first fix still took `ESTALE` for a missing file, and one damaged copy in
+memory for the loss of both.

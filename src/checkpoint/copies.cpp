@@ -82,6 +82,18 @@ void Copies::keep_only(const Label& label) {
   std::erase_if(unfinished_, [&](const auto& image) { return image.first.nonce != label.nonce; });
 }
 
+void Copies::drop_damaged(const Label& label) {
+  for (const auto& image : images_of(label)) {
+    const Error error = error_of([&] { read_image(image.second, "a copy"); });
+    if (error.code != ErrorCode::bad_checkpoint) {
+      throw_if(error);
+      continue;
+    }
+    const std::scoped_lock lock(mutex_);
+    images_.erase(image.first);
+  }
+}
+
 std::uint64_t Copies::take(const Piece& piece, std::span<const std::byte> bytes) {
   const std::scoped_lock lock(mutex_);
   if (images_.contains(piece.name)) return piece.image_bytes;

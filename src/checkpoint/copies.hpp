@@ -39,6 +39,8 @@ class Copies {
   [[nodiscard]] Pinned find(const ImageName& name) const;
   /// Drops the images of every other checkpoint.
   void keep_only(const Label& label);
+  /// Drops each image of that checkpoint whose bytes are wrong.
+  void drop_damaged(const Label& label);
   /// Sets how much it may take, now that it has its share.
   void measure_room(const Group& group);
   /// The same for a process that has no view yet.

@@ -70,7 +70,8 @@ Restored Protocol::try_to_restore(const View& view, std::vector<PartId> parts) {
   std::ranges::sort(parts);
   parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
   std::vector<RestoredBlock> blocks;
-  const Error error = error_of([&] { blocks = locate_and_read(parts); });
+  const Error error =
+      error_of([&] { blocks = folder_ ? locate_and_read(parts) : read_sound_copies(parts); });
   // Files can be put back, but copies in memory cannot.
   is_last_lost_ = !folder_ && error.code == ErrorCode::bad_checkpoint;
   if (is_last_lost_) parts_.note_asked(parts);
@@ -85,7 +86,7 @@ void Protocol::enter(const View& view) {
   written_.reset();
   parts_.begin_view();
   last_ = {};
-  is_last_settled_ = !folder_;
+  is_last_settled_ = false;
   const std::optional<Commit>& committed = view.committed();
   const bool is_removing = committed && committed->number == removing_commit;
   const std::uint64_t leaders_hash = group_->leaders(options_hash_);
@@ -129,6 +130,17 @@ std::vector<RestoredBlock> Protocol::locate_and_read(const std::vector<PartId>& 
       if (last_ == tried) throw;
     }
   }
+}
+
+/// A stray write may have damaged one copy of a part, which proves nothing about the other.
+std::vector<RestoredBlock> Protocol::read_sound_copies(const std::vector<PartId>& parts) {
+  try {
+    return read(parts);
+  } catch (const Exception& error) {
+    if (error.code() != ErrorCode::bad_checkpoint) throw;
+  }
+  group_->together([&] { copies_->drop_damaged(last_); });
+  return read(parts);
 }
 
 std::vector<RestoredBlock> Protocol::read(const std::vector<PartId>& parts) {

@@ -43,6 +43,7 @@ class Protocol {
   void enter(const View& view);
   void locate();
   std::vector<RestoredBlock> locate_and_read(const std::vector<PartId>& parts);
+  std::vector<RestoredBlock> read_sound_copies(const std::vector<PartId>& parts);
   std::vector<RestoredBlock> read(const std::vector<PartId>& parts);
   void require_empty(std::vector<PartId> dropped);
   void save_in_folder(Plan plan);

@@ -145,6 +145,27 @@ TEST_F(Refusal, AWrongRestoreLetsNoSaveReplaceTheCheckpoint) {
   }
 }
 
+TEST_F(Refusal, ACheckpointInMemoryIsLostOnlyIfBothCopiesAreDamaged) {
+  Job job(4, CheckpointOptions());
+  job.start_and_save(10);
+  // Ranks 0 and 2 keep part 0. A restored block lies in the rank's own copy.
+  const auto damage_on = [&](const std::set<Rank>& ranks) {
+    for (const auto& [rank, restored] : job.on_all<Restored>([&](Rank own, auto then) {
+           job.members.at(own).restore(job.views[own], std::vector<PartId>(ranks.count(own)), then);
+         })) {
+      ASSERT_TRUE(restored.ok()) << restored.error.message;
+      if (ranks.contains(rank))
+        *const_cast<std::byte*>(restored.blocks.back().bytes.data()) ^= std::byte{1};
+    }
+  };
+  damage_on({0});
+  job.expect_to_resume_from(10);
+  damage_on({0, 2});
+  EXPECT_THAT(job.restore(), all_refuse("step 10 is lost"));
+  EXPECT_THAT(job.save(1), all_succeed());
+  job.expect_to_resume_from(1);
+}
+
 TEST_F(Refusal, CallsBehindARestoreWhoseViewHasEndedAskForTheNextView) {
   for (const CheckpointOptions& options : {options_, CheckpointOptions()}) {
     Job job(2, options);
