@@ -193,6 +193,19 @@ TEST(UnheardFailure, ThatIsForwardedGoesToOneDrainWithoutWaitingForTheCallback) 
   EXPECT_FALSE(nodes[0].close());
 }
 
+TEST(UnheardFailure, ThatIsForwardedAtOnceGoesToTheDrainThatWaitsForIt) {
+  Nodes nodes(1);
+  nodes[0].channel(1).receive(0, tag, {}, AtOnce(forwarding([](const Completion&) {})));
+  const Completions first;
+  const Completions second;
+  nodes[0].drain(first);
+  nodes[0].drain(second);
+  nodes[0].channel(1).revoke("no block will come");
+  EXPECT_THAT(first.next(), FailedWith(ErrorCode::revoked));
+  EXPECT_THAT(second.next(), Succeeded());
+  EXPECT_FALSE(nodes[0].close());
+}
+
 TEST(UnheardFailure, IsNoneOfACallbackThatCannotContainAForwardingOne) {
   Nodes nodes(1);
   const auto ignore = [](const Completion&) {};

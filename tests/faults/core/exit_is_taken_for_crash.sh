@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# interface#sends-without-a-callback: exit(0) "closes the node". F3: a receive from any rank outlasts
+# interface#transfers-without-a-callback: exit(0) "closes the node". F3: a receive from any rank outlasts
 # a source that has closed. Rank 1 sends its result and calls exit(0). CONTROL=1: it calls close first.
 source "$(dirname "$0")/lib.sh"
 build exits

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# interface#sends-without-a-callback: exit(0) "closes the node". Two ranks take turns, and the one that
+# interface#transfers-without-a-callback: exit(0) "closes the node". Two ranks take turns, and the one that
 # gets the last record calls exit(0). No fault is made. CONTROL=1: it calls close first.
 source "$(dirname "$0")/lib.sh"
 build exits
