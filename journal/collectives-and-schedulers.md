@@ -1,5 +1,7 @@
 # Collectives on a scheduler that is late, or reorders
 
+Since 0.6 [the steps are no jobs](only-the-programs-code-needs-a-worker.md). The alarm and the numbering stay.
+
 A collective's steps are jobs. The first design leaned on their order in three places, and each gave a wrong
 answer: see bugs [109](bugs/109-collectives-made-again.md), [110](bugs/110-multicast-relays-a-hole.md) and
 [111](bugs/111-multicast-previous-incarnation.md). The options below were weighed on paper, and only the

@@ -11,7 +11,7 @@ necessarily with success.
 **Fix.** A chunk is relayed only by its own callback, and travels on a tag of its own. With one tag for a
 stripe, a send that was refused would also have let the next chunk into its receive.
 
-**Test.** `StepsOutOfOrder.RelayNoChunkThatFailedToArrive` fails without the fix. Its first version passed on
+**Test.** `StepsOutOfOrder.RelayNoChunkThatFailedToArrive` failed without the fix (it is now `ARelayWithABadPage.*`). Its first version passed on
 the old code: running every job newest first put the order to feed behind the failure.
 
 **Cost.** None that I know of. The tags on the wire changed.

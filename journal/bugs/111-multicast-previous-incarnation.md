@@ -15,7 +15,7 @@ the readmission and before that one. The new process counted its private tags fr
 A receiver's guard now covers the root too. Without that, a root that was lost and readmitted between two
 steps would have left the receiver waiting for ever.
 
-**Test.** `StepsOutOfOrder.GiveAReplacementNothingThatItsPredecessorAskedFor` fails without the fix.
+**Test.** `LateSteps.GiveAReplacementNothingThatItsPredecessorAskedFor` fails without the fix.
 
 **Cost.** A member that is lost in the instant between a collective's last message and its callback now
 revokes the channel, although the collective may still succeed.

@@ -95,7 +95,10 @@ void Operation::Beginning::run() noexcept {
     self->awaits_guard_ = self->awaits_guard_ || self->outstanding_ == 1;
   });
   if (self->setting_.opening_tag) self->end_turn();
-  self->run_due_steps();
+  // A later step may push to the ready queue, whose lock a poster may hold.
+  if (--self->entries_ == 0) return;
+  const protocol::AllocationScope scope(true);
+  detail::run_inner(self->channel(), [self] { self->run_due_steps(); });
 }
 
 void Operation::end_turn() {

@@ -1,4 +1,5 @@
 #include <string.h>
+#include <sys/prctl.h>
 
 #include "support.h"
 
@@ -222,6 +223,13 @@ static void append_digits(void* context, void* lower, const void* higher, size_t
   for (size_t i = 0; i < count; ++i) strcat((char*)lower + 4 * i, (const char*)higher + 4 * i);
 }
 
+static void append_off_the_workers(void* context, void* lower, const void* higher, size_t count) {
+  char thread[16] = {0};
+  prctl(PR_GET_NAME, thread);
+  CHECK(strcmp(thread, "lf-control") == 0);
+  append_digits(context, lower, higher, count);
+}
+
 void collectives(void) {
   Player self = join(NULL, NULL);
   landfall_collectives* group = landfall_node_collectives(self.node);
@@ -258,6 +266,15 @@ void collectives(void) {
          : landfall_contribute(group, 1, tag, digits, 1, &append, INTO(outcomes[0]), NULL));
   OK(await(&outcomes[0]));
   CHECK(self.rank != 1 || strcmp(digits, "102") == 0);
+
+  landfall_combiner quick = append;
+  quick.combine = append_off_the_workers;
+  quick.at_once = true;
+  digits[0] = (char)('0' + self.rank);
+  digits[1] = 0;
+  OK(landfall_allreduce_by(group, digits, 1, &quick, INTO(outcomes[0])));
+  OK(await(&outcomes[0]));
+  CHECK(strcmp(digits, "012") == 0);
   CHECK(landfall_contribute(group, 1, tag, digits, 1, NULL, NULL, NULL, NULL) ==
         landfall_invalid_argument);
 
