@@ -14,7 +14,7 @@ its members, so different groups do not wait for each other. [collectives-and-sc
 has the options that lost.
 
 **Tests.** `CollectivesMadeAgain.GiveEachMulticastItsOwnTile` and
-`StepsOutOfOrder.KeepApartTheReductionsOfCollectivesThatAreMadeAgain` fail without the fix.
+`JobsOutOfOrder.KeepApartTheReductionsOfCollectivesThatAreMadeAgain` fail without the fix.
 `CollectivesMadeAgain.ForAnotherGroupDoNotWaitForTheFirst` guards what worked before.
 
 **Cost.** Reductions of successive objects on one channel no longer overlap. Members that disagree on who

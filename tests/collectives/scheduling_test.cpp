@@ -76,7 +76,7 @@ TEST(LateSteps, GiveAReplacementNothingThatItsPredecessorAskedFor) {
   EXPECT_FALSE(sent.wait().ok());
 }
 
-TEST(StepsOutOfOrder, KeepApartTheReductionsOfCollectivesThatAreMadeAgain) {
+TEST(JobsOutOfOrder, KeepApartTheReductionsOfCollectivesThatAreMadeAgain) {
   Gate gate;
   Nodes nodes(2, {}, 1, {{1, &gate}});
   gate.shut();
