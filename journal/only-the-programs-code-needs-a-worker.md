@@ -75,4 +75,21 @@ calls `exit(0)` must not find its own collective pending.
 
 ## Measured
 
-MEASURED
+On three cores of a busy host, over loopback, so only large differences count. Four ranks, each with
+one worker, five alternating runs:
+
+| 25 MiB | Free worker, s | Tasks of 1 s |
+|---|---|---|
+| Allreduce | 0.08 to 0.09 | 0.08 to 0.10 |
+| Save | 0.07 to 0.09 | 0.06 to 0.07 |
+
+Two ranks with free workers, one operation after another by callbacks, three alternating runs:
+
+| Operation, us | 0.5 | Now |
+|---|---|---|
+| Barrier | 88 to 160 | 75 to 134 |
+| Allreduce of 8 bytes | 91 to 190 | 70 to 118 |
+| The same with the program's function | 108 to 188 | 115 to 156 |
+| Of 1 MiB | 1,750 to 2,600 | 1,500 to 2,110 |
+| Of 25 MiB | 34,600 to 36,300 | 23,000 to 34,400 |
+| Multicast of 1 MiB | 1,210 to 1,370 | 650 to 980 |

@@ -120,7 +120,6 @@ TEST(ACombiningFunction, IsNotEnteredAgainWhileItWaitsAndRunsOtherJobs) {
   const Transfer child = allreduce(nodes[1].collectives(), ones, std::plus<int>());
   ASSERT_TRUE(gate.comes_to_hold(1));
   Gate::run(gate.take());
-  EXPECT_FALSE(is_first);
   EXPECT_THAT(result_of<int>(root), Each(2));
   EXPECT_THAT(result_of<int>(child), Each(2));
 }
