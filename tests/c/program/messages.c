@@ -230,6 +230,18 @@ static void append_off_the_workers(void* context, void* lower, const void* highe
   append_digits(context, lower, higher, count);
 }
 
+static void reduce_at_once(landfall_collectives* group, landfall_rank rank) {
+  char digits[4] = {(char)('0' + rank)};
+  const landfall_combiner append = {.combine = append_off_the_workers,
+                                    .element_bytes = sizeof digits,
+                                    .name = "appended digits",
+                                    .at_once = true};
+  Outcome outcome;
+  OK(landfall_allreduce_by(group, digits, 1, &append, INTO(outcome)));
+  OK(await(&outcome));
+  CHECK(strcmp(digits, "012") == 0);
+}
+
 void collectives(void) {
   Player self = join(NULL, NULL);
   landfall_collectives* group = landfall_node_collectives(self.node);
@@ -266,15 +278,7 @@ void collectives(void) {
          : landfall_contribute(group, 1, tag, digits, 1, &append, INTO(outcomes[0]), NULL));
   OK(await(&outcomes[0]));
   CHECK(self.rank != 1 || strcmp(digits, "102") == 0);
-
-  landfall_combiner quick = append;
-  quick.combine = append_off_the_workers;
-  quick.at_once = true;
-  digits[0] = (char)('0' + self.rank);
-  digits[1] = 0;
-  OK(landfall_allreduce_by(group, digits, 1, &quick, INTO(outcomes[0])));
-  OK(await(&outcomes[0]));
-  CHECK(strcmp(digits, "012") == 0);
+  reduce_at_once(group, self.rank);
   CHECK(landfall_contribute(group, 1, tag, digits, 1, NULL, NULL, NULL, NULL) ==
         landfall_invalid_argument);
 
