@@ -1,8 +1,9 @@
-# The benchmarks, on the public interface alone: harness <- floors <- scenarios <- driver <- peers.
+# The benchmarks, on the public interface alone:
+# harness <- fat <- floors <- scenarios <- driver <- peers.
 find_package(Boost 1.74 REQUIRED)
 find_package(CLI11 REQUIRED)
 
-file(GLOB sources CONFIGURE_DEPENDS harness/*.cpp floors/*.cpp scenarios/*.cpp driver/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS harness/*.cpp fat/*.cpp floors/*.cpp scenarios/*.cpp driver/*.cpp)
 add_library(landfall_bench STATIC ${sources})
 target_include_directories(landfall_bench PUBLIC ..)
 target_link_libraries(landfall_bench

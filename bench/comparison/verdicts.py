@@ -1,6 +1,7 @@
 """What the runs of bench/gate show: wrong answers, gains and losses, and the table of them."""
 
 import math
+import re
 import statistics
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -15,6 +16,8 @@ FEWEST_RUNS = 3
 AGREEING_PAIRS = 0.9
 # LSQR amplifies the rounding of a sum whose order may differ between versions.
 RESIDUAL_TOLERANCE = 1e-7
+# How a version refuses a row whose case, or whose whole scenario, came after it.
+TOO_OLD = re.compile("has no case|Run with --help")
 
 
 def verdict(figure: Figure, old: list[float], new: list[float]) -> str:
@@ -58,8 +61,7 @@ class Record:
     def fault(self, row: Row) -> str:
         """Why the row's runs cannot be trusted, if one failed or their answers differ."""
         *earlier, last = self.sides(row) or [[]]
-        # An earlier version may be older than the row's case.
-        timed = [r for side in earlier for r in side if "has no case" not in str(r.get("error"))]
+        timed = [r for side in earlier for r in side if not TOO_OLD.search(str(r.get("error")))]
         timed += last
         peers = [run for runs in self.peers.get(row.name, {}).values() for run in runs]
         runs = timed + self.floor_runs(row) + peers
@@ -104,17 +106,22 @@ def cells(record: Record, row: Row, figure: Figure) -> list[str]:
 
 
 def against_peers(record: Record, row: Row) -> list[str]:
-    """The last version's time, each peer's, and its loss as a share of the best peer's."""
+    """The last version's figure, each peer's, and its loss as a share of the best peer's."""
+    figure = row.figures[0]
 
-    def seconds(runs: list[Figures], key: str = "seconds") -> float:
-        return statistics.median(values(runs, key) or [math.nan])
+    def median(runs: list[Figures], key: str = figure.key) -> float:
+        return statistics.median(values(runs, key) or [math.nan]) * figure.scale
 
-    peers = sorted((seconds(runs), setup) for setup, runs in record.peers[row.name].items())
-    own, best = seconds(record.sides(row)[-1]), peers[0][0]
-    floor = seconds(record.floor_runs(row), "floor_seconds")
-    share = f"{(own - floor) / (best - floor):.2f}" if best > floor else "-"
-    times = ", ".join(f"{text.number(time)} {setup}" for time, setup in peers)
-    return [row.name, text.number(own), times, share]
+    def time(value: float) -> float:
+        return 1 / value if figure.higher_is_better else value
+
+    peers = [(median(runs), setup) for setup, runs in record.peers[row.name].items()]
+    peers.sort(key=lambda peer: time(peer[0]))
+    own = median(record.sides(row)[-1])
+    best, floor = time(peers[0][0]), time(median(record.floor_runs(row), figure.floor))
+    share = f"{(time(own) - floor) / (best - floor):.2f}" if best > floor else "-"
+    listed = ", ".join(f"{text.number(value)} {setup}" for value, setup in peers)
+    return [row.name, text.number(own), listed, share]
 
 
 def disturbance(record: Record, rows: list[Row]) -> str:
@@ -128,7 +135,7 @@ def report(record: Record, rows: list[Row]) -> str:
     table = text.table(heads, [cells(record, row, each) for row in rows for each in row.figures])
     compared = [row for row in rows if row.name in record.peers and not record.fault(row)]
     if compared:
-        heads = ["Median, s", "Landfall", "Peers", "Loss over the best one's"]
+        heads = ["Median", "Landfall", "Peers", "Loss over the best one's"]
         table += "\n\n" + text.table(heads, [against_peers(record, row) for row in compared])
     faults = [f"FAILED {row.name}: {fault}" for row in rows if (fault := record.fault(row))]
     return "\n".join([table, disturbance(record, rows), *faults])

@@ -75,8 +75,9 @@ Figures run_case(const System& system, const Scenario& scenario, const Case& cho
                  const Request& request) {
   Parameters parameters = parameters_of(scenario, chosen, request);
   std::vector<std::string> options{"--chosen-case", chosen.name};
-  const std::size_t wanted =
-      std::size_t{parameters.cores} * std::max(parameters.ranks, parameters.active_ranks());
+  const std::size_t wanted = parameters.fat
+                                 ? parameters.cores + 1
+                                 : std::size_t{parameters.cores} * parameters.job_ranks();
   const bool crowded = wanted > os::allowed_cores().size();
   if (crowded) {
     parameters.cores = 0;

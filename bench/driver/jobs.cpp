@@ -6,6 +6,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/harness/graph_run.hpp"
 #include "landfall/options.hpp"
 #include "launch/time_slice.hpp"
 #include "os/affinity.hpp"
@@ -71,16 +72,24 @@ void reserve_cores(const Scenario& scenario, Parameters& parameters) {
       std::min<unsigned>(parameters.workers, Options::from_environment().worker_cores().size());
 }
 
+/// The fat rank takes the first `fat_cores`, and its neighbours share the rest.
+void take_share_of_cores(unsigned fat_cores, bool is_thin) {
+  const std::vector<unsigned> all = os::allowed_cores();
+  if (fat_cores == 0 || fat_cores >= all.size()) return;
+  os::confine_this_thread(is_thin ? std::span(all).subspan(fat_cores)
+                                  : std::span(all).first(fat_cores));
+}
+
 }  // namespace
 
 Figures run_local_job(const System& system, const Scenario& scenario, const Parameters& parameters,
                       const std::vector<std::string>& options, std::chrono::seconds time_limit) {
-  const Rank ranks = std::max(parameters.ranks, parameters.active_ranks());
+  const Rank ranks = parameters.job_ranks();
   launch::LocalJob job({.ranks = ranks,
                         .link_bits_per_second = parameters.link_bits_per_second(),
                         .paths = parameters.paths,
                         .own_networks = parameters.own_networks(),
-                        .cores_per_rank = parameters.cores});
+                        .cores_per_rank = parameters.fat ? 0 : parameters.cores});
   if (parameters.conntrack) track_connections(job, 0);
   const std::filesystem::path report = job.job_dir() / "figures.json";
   launch::Command command = launch::own_command_line();
@@ -92,8 +101,11 @@ Figures run_local_job(const System& system, const Scenario& scenario, const Para
     run_launcher(system.launcher(job, command, time_limit), began + time_limit);
   } else {
     for (Rank rank = 0; rank < ranks; ++rank) job.start(rank, command);
-    if (scenario.loses_a_rank) await_crash(job, parameters.senders, began + time_limit);
-    await_ranks(job, scenario.loses_a_rank ? parameters.senders : ranks, began + time_limit);
+    const Rank survivors = scenario.loses_a_rank  ? parameters.senders
+                           : parameters.recovered ? parameters.active_ranks()
+                                                  : ranks;
+    if (survivors < ranks) await_crash(job, survivors, began + time_limit);
+    await_ranks(job, survivors, began + time_limit);
   }
   const std::chrono::duration<double> lasted = Clock::now() - began;
 
@@ -106,8 +118,15 @@ Figures run_local_job(const System& system, const Scenario& scenario, const Para
 
 Figures run_as_rank(const System& system, const Scenario& scenario, Parameters parameters) {
   if (!parameters.short_slice) launch::ignore_slice_requests();
+  const bool is_thin = parameters.fat && Options::from_environment().rank != 0;
+  if (parameters.fat && parameters.one_host) take_share_of_cores(parameters.cores, is_thin);
   std::vector<unsigned> cores = os::allowed_cores();
-  if (system.reserved_cores > 0 && system.reserved_cores < cores.size()) {
+  if (system.place) system.place(cores, is_thin);
+  if (is_thin) {
+    parameters.cores = cores_of(parameters);  // Every rank must plan for the same machine.
+    parameters.workers = 0;
+    parameters.reserved_cores = 0;
+  } else if (system.reserved_cores > 0 && system.reserved_cores < cores.size()) {
     cores.resize(cores.size() - system.reserved_cores);
     os::confine_this_thread(cores);
     parameters.workers = std::min<unsigned>(parameters.workers, cores.size());

@@ -7,9 +7,6 @@
 #include <atomic>
 #include <thread>
 
-#include <boost/asio/read.hpp>
-#include <boost/asio/write.hpp>
-
 #include "bench/floors/sockets.hpp"
 #include "bench/harness/graph_run.hpp"
 #include "os/affinity.hpp"
@@ -62,12 +59,7 @@ class Connections {
     std::uint64_t most_bytes = 0;
     for (tcp::socket& socket :
          connect_to_rank_0(session, context_, session.parameters().senders, 2)) {
-      std::size_t number = std::size_t{2} * session.rank() + flows_.size();
-      if (session.rank() == 0) {
-        asio::read(socket, asio::buffer(&number, sizeof number));
-      } else {
-        asio::write(socket, asio::buffer(&number, sizeof number));
-      }
+      const std::size_t number = std::size_t{2} * std::max(session.rank(), 1U) + flows_.size();
       Load load = loads.at(number);
       if (session.rank() != 0) std::swap(load.in, load.out);
       most_bytes = std::max({most_bytes, load.in, load.out});

@@ -2,6 +2,9 @@
 
 #include <array>
 
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+
 namespace landfall::bench {
 namespace {
 
@@ -31,15 +34,23 @@ std::vector<tcp::socket> connect_to_rank_0(Session& session, asio::io_context& c
     Listener listener{.port = acceptor.local_endpoint().port()};
     host.copy(listener.host.data(), listener.host.size() - 1);
     session.team().broadcast(listener);
-    while (sockets.size() < std::size_t{senders} * flows)
-      tune(sockets.emplace_back(acceptor.accept()));
+    while (sockets.size() < std::size_t{senders} * flows) sockets.emplace_back(context);
+    for (std::size_t accepted = 0; accepted < sockets.size(); ++accepted) {
+      tcp::socket socket = acceptor.accept();
+      tune(socket);
+      std::size_t place = 0;
+      asio::read(socket, asio::buffer(&place, sizeof place));
+      sockets.at(place) = std::move(socket);
+    }
     return sockets;
   }
   const Listener listener = session.team().broadcast(Listener{});
   const tcp::endpoint endpoint(asio::ip::make_address(listener.host.data()), listener.port);
   while (session.rank() <= senders && sockets.size() < flows) {
+    const std::size_t place = std::size_t{session.rank() - 1} * flows + sockets.size();
     tune(sockets.emplace_back(context, endpoint.protocol()));
     sockets.back().connect(endpoint);
+    asio::write(sockets.back(), asio::buffer(&place, sizeof place));
   }
   return sockets;
 }

@@ -12,11 +12,15 @@ namespace {
 
 CLI::Option* as_parameter(CLI::Option* option) { return option->take_last()->group("Parameters"); }
 
+std::uint64_t bits_per_second(const std::string& rate) {
+  return rate == "none" ? 0 : launch::parse_link_rate(rate);
+}
+
 }  // namespace
 
-std::uint64_t Parameters::link_bits_per_second() const {
-  return link == "none" ? 0 : launch::parse_link_rate(link);
-}
+std::uint64_t Parameters::link_bits_per_second() const { return bits_per_second(link); }
+
+std::uint64_t Parameters::tile_bits_per_second() const { return bits_per_second(tile_rate); }
 
 WorkerClass Parameters::scheduling_class() const {
   return replay::worker_class_named(worker_class);
@@ -39,6 +43,7 @@ void add_options(CLI::App& app, Parameters& p) {
   for (CLI::Option* option : launch::add_path_options(app, p.paths)) as_parameter(option);
   as_parameter(launch::add_short_slice_option(app, p.short_slice));
   add("--cores", p.cores, "Cores that each rank has to itself (0: ranks share all)");
+  add("--fat", p.fat, "Only rank 0 has those cores and workers; the others share what is left");
   add("--workers", p.workers, "Threads that run callbacks and post from them (0: no pool)")
       ->check(CLI::Range(0, 1024));
   add("--reserved-cores", p.reserved_cores,
@@ -46,8 +51,8 @@ void add_options(CLI::App& app, Parameters& p) {
   add("--worker-class", p.worker_class, "Scheduling class of the workers")
       ->check(CLI::IsMember({"background", "normal"}));
   add("--pin", p.pin, "Pin each worker to a core (yes or no)");
-  add("--queue", p.queue, "Whether idle workers sleep on the sockets, where the system allows it")
-      ->check(CLI::IsMember({"plain", "cooperating"}));
+  add("--queue", p.queue, "ThreadPool, one whose idle workers sleep on the sockets, or a ring")
+      ->check(CLI::IsMember({"plain", "cooperating", "ring"}));
   add("--busy", p.busy, "Keep every worker computing (yes or no)");
 
   add("--seconds", p.seconds, "Length of the measurement")->check(CLI::Range(0.01, 600.0));
@@ -72,11 +77,15 @@ void add_options(CLI::App& app, Parameters& p) {
       ->check(CLI::IsMember({"whole", "packed", "runs"}));
   add("--fault", p.fault, "failure: what befalls the last rank")
       ->check(CLI::IsMember({"kill", "stop", "cut"}));
+  add("--circulating", p.circulating, "fat: blocks that are on their way, or wait for a worker")
+      ->check(CLI::PositiveNumber);
+  add("--tile-rate", p.tile_rate, "fat: tiles that flow each way, such as 25gbit, or none");
+  add("--recovered", p.recovered, "fat: first lose a rank, and go on in the next view (yes or no)");
 
   add("--graph", p.graph, "graph: a benchmark graph, a pattern or a graph file");
-  add("--seed", p.seed, "graph: another seed than the benchmark's, for a fresh graph");
+  add("--seed", p.seed, "graph, fat: another seed than the benchmark's, for fresh traffic");
   add("--tasks", p.tasks, "graph: another number of tasks than the benchmark's");
-  add_size("--block-bytes", p.block_bytes, "graph: the size of a pattern's largest block");
+  add_size("--block-bytes", p.block_bytes, "graph, fat: the size of the largest block");
   add("--steps", p.steps, "graph: a pattern's hops, rounds or iterations; swap: swaps");
   add("--pattern", p.pattern, "fine: the columns that a task depends on")
       ->check(CLI::IsMember({"stencil", "nearest", "fft", "tree", "all-to-all"}));
@@ -89,7 +98,7 @@ void add_options(CLI::App& app, Parameters& p) {
       "graph: one record in so many has the highest priority, and is timed apart (0: none)");
   add("--broadcast", p.broadcast, "graph: send a hub's popular tiles in this way, with no store")
       ->check(CLI::IsMember({"direct", "binomial", "chain"}));
-  add("--floor", p.floor, "graph: measure this floor, and no messaging system")
+  add("--floor", p.floor, "graph, fat: measure this floor, and no messaging system")
       ->check(CLI::IsMember({"shared-memory", "hub"}));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -25,6 +26,7 @@ struct Parameters {
   launch::Paths paths{};
   bool short_slice = true;
   unsigned cores = 0;
+  bool fat = false;
   unsigned workers = 1;
   std::optional<unsigned> reserved_cores{};
   std::string worker_class = "normal";
@@ -45,6 +47,9 @@ struct Parameters {
   bool ring = false;
   std::string face = "whole";
   std::string fault = "kill";
+  std::uint32_t circulating = 8000;
+  std::string tile_rate = "none";
+  bool recovered = false;
 
   std::string graph{};
   std::uint64_t seed = 0;
@@ -64,6 +69,11 @@ struct Parameters {
 
   /// Rank 0 and the senders. Any further ranks of the job stay idle.
   [[nodiscard]] Rank active_ranks() const { return senders + 1; }
+  /// With the idle ranks, and the one that a recovery is to lose.
+  [[nodiscard]] Rank job_ranks() const {
+    return recovered ? active_ranks() + 1 : std::max(ranks, active_ranks());
+  }
+  [[nodiscard]] std::uint64_t tile_bits_per_second() const;
   /// 0 on an unshaped link.
   [[nodiscard]] std::uint64_t link_bits_per_second() const;
   /// Whether a local job gives each rank a network namespace, and so an address, of its own.

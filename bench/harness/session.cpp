@@ -10,6 +10,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/harness/ring_queue.hpp"
 #include "os/affinity.hpp"
 #include "replay/run/task_clock.hpp"
 
@@ -50,23 +51,28 @@ class FirstRanks final : public replay::Messenger {
 };
 
 /// Each job holds its worker until all have one, so every worker runs exactly one.
-void pin_workers(ThreadPool& pool, unsigned workers) {
+void pin_workers(ReadyQueue& queue, unsigned workers) {
   const std::vector<unsigned> cores = os::allowed_cores();
   const auto pinned = std::make_shared<std::latch>(workers);
   for (unsigned worker = 0; worker < workers; ++worker) {
-    pool.submit([pinned, core = cores[worker % cores.size()]] {
+    queue.push(Batch(Job::from([pinned, core = cores[worker % cores.size()]] {
       os::pin_this_thread(core);
       pinned->arrive_and_wait();
-    });
+    })));
   }
   pinned->wait();
 }
 
 std::unique_ptr<ReadyQueue> make_queue(const Parameters& p) {
   if (p.workers == 0) return std::make_unique<InlineQueue>();
-  auto pool = std::make_unique<ThreadPool>(p.workers, p.scheduling_class());
-  if (p.pin.value_or(false)) pin_workers(*pool, p.workers);
-  return pool;
+  std::unique_ptr<ReadyQueue> queue;
+  if (p.queue == "ring") {
+    queue = std::make_unique<RingQueue>(p.workers, p.scheduling_class());
+  } else {
+    queue = std::make_unique<ThreadPool>(p.workers, p.scheduling_class());
+  }
+  if (p.pin.value_or(false)) pin_workers(*queue, p.workers);
+  return queue;
 }
 
 }  // namespace
@@ -166,7 +172,7 @@ void Session::occupy_workers() {
 
 void Session::compute() {
   if (finished_) return;
-  static_cast<ThreadPool&>(*queue_).submit([this] {
+  submit([this] {
     const std::chrono::nanoseconds work =
         std::chrono::microseconds(parameters_.work_us > 0 ? parameters_.work_us : busy_task_us);
     replay::TaskClock().spin_until(work, [] { return false; });

@@ -68,6 +68,9 @@ class Session {
   /// Leaves all but the first `ranks` out of the team, and out of `finish`.
   void shrink_team(Rank ranks);
 
+  [[nodiscard]] ReadyQueue& queue() const { return *queue_; }
+  void submit(Function<void()> task) const { queue_->push(Batch(Job::from(std::move(task)))); }
+
   /// Makes an object that outlives the messenger and every callback, as one with buffers must.
   template <typename T, typename... Arguments>
   T& keep(Arguments&&... arguments) {

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "launch/local_job.hpp"
 #include "replay/messenger.hpp"
@@ -17,6 +18,9 @@ struct System {
   unsigned reserved_cores = 0;
   /// It is this Landfall, which reserves the cores that a run's parameters ask for.
   bool is_landfall = false;
+  /// Told before `join` which cores the rank has. A thin neighbour of a fat rank shares its cores,
+  /// so it must neither reserve one nor spin.
+  std::function<void(std::vector<unsigned> cores, bool is_thin)> place{};
   /// For a system with its own launcher: the one command that starts `program` as every rank.
   std::function<launch::Command(const launch::LocalJob&, const launch::Command& program,
                                 std::chrono::seconds time_limit)>

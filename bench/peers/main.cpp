@@ -9,7 +9,6 @@
 #include "bench/peers/congestion.hpp"
 #include "bench/peers/earlier.hpp"
 #include "bench/peers/peer_messenger.hpp"
-#include "os/affinity.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -29,6 +28,7 @@ void add_options(CLI::App& app, Setup& setup) {
   add("--nap-us", setup.nap_us, "Length of a nap")->capture_default_str();
   add("--lanes", setup.lanes, "Sets of connections, each with a thread, that share the traffic")
       ->check(CLI::Range(1, 16));
+  flag("--by-peer", setup.by_peer, "Choose a message's lane by its peer, and not by its tag");
   add("--record-lane", setup.record_lane_bytes,
       "One more lane, for messages up to this size; the others then sleep unless they have a core")
       ->transform(CLI::AsSizeValue(false).description(""));
@@ -43,7 +43,7 @@ void add_options(CLI::App& app, Setup& setup) {
   flag("--detect-failures", setup.detect_failures, "Turn endpoint errors into failures (ucx)");
 }
 
-System peer_system(const std::string& name, const Setup& setup) {
+System peer_system(const std::string& name, Setup& setup) {
   use_congestion_control(setup.congestion);
   const auto join = name == "mpi" ? join_mpi : name == "ucx" ? join_ucx : join_zeromq;
   System system{.name = name,
@@ -52,6 +52,12 @@ System peer_system(const std::string& name, const Setup& setup) {
                       return std::make_unique<PeerMessenger>(join(setup), setup, queue);
                     },
                 .reserved_cores = setup.reserve};
+  system.place = [name, &setup](std::vector<unsigned> cores, bool is_thin) {
+    setup.cores = std::move(cores);
+    if (!is_thin) return;
+    setup.reserve = 0;
+    setup.wait = name == "mpi" ? Wait::nap : Wait::sleep;
+  };
   if (name == "mpi") system.launcher = std::bind_front(mpirun, LANDFALL_MPIRUN);
   return system;
 }
@@ -59,7 +65,7 @@ System peer_system(const std::string& name, const Setup& setup) {
 int run(int argc, char** argv) {
   CLI::App app("Runs a scenario of `landfall bench` on Open MPI, UCX or ZeroMQ", "landfall-peer");
   std::string name;
-  Setup setup{.cores = os::allowed_cores()};
+  Setup setup;
   app.add_option("--system", name)
       ->required()
       ->check(CLI::IsMember({"mpi", "ucx", "zeromq", "earlier"}));

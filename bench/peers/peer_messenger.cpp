@@ -41,7 +41,8 @@ void PeerMessenger::post(Operation& operation, std::int32_t priority, Callback c
   operation.callback = std::move(callback);
   const bool is_record =
       setup_.record_lane_bytes > 0 && operation.bytes.size() <= setup_.record_lane_bytes;
-  lanes_[is_record ? 0 : lanes_.size() - 1 - operation.tag % setup_.lanes]->post(operation);
+  const std::uint64_t key = setup_.by_peer ? rank() + operation.peer : operation.tag;
+  lanes_[is_record ? 0 : lanes_.size() - 1 - key % setup_.lanes]->post(operation);
 }
 
 }  // namespace landfall::bench

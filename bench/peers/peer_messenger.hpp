@@ -21,7 +21,7 @@ Endpoint join_mpi(const Setup& setup);
 Endpoint join_ucx(const Setup& setup);
 Endpoint join_zeromq(const Setup& setup);
 
-/// Both ends choose a message's lane by its size and tag, so a buffer must have the exact size.
+/// Both ends choose a message's lane by its size, so a buffer must have the exact size.
 class PeerMessenger final : public replay::Messenger {
  public:
   PeerMessenger(Endpoint endpoint, const Setup& setup, ReadyQueue& queue);

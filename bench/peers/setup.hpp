@@ -14,6 +14,7 @@ struct Setup {
   Wait wait = Wait::spin;
   unsigned nap_us = 30;
   unsigned lanes = 1;
+  bool by_peer = false;
   std::uint64_t record_lane_bytes = 0;
   unsigned reserve = 0;
   bool direct = false;

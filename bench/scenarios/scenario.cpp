@@ -16,9 +16,10 @@ std::function<Figures(const System&, const Parameters&)> in_session(Figures (*me
 }
 
 std::vector<Scenario> scenarios() {
-  return {graph_scenario(), fine_scenario(),    tiles_scenario(),    notice_scenario(),
-          rate_scenario(),  bulk_scenario(),    early_scenario(),    idle_scenario(),
-          start_scenario(), failure_scenario(), pingpong_scenario(), swap_scenario()};
+  return {graph_scenario(),  fat_scenario(),   fine_scenario(),    tiles_scenario(),
+          notice_scenario(), rate_scenario(),  bulk_scenario(),    early_scenario(),
+          idle_scenario(),   start_scenario(), failure_scenario(), pingpong_scenario(),
+          swap_scenario()};
 }
 
 }  // namespace landfall::bench

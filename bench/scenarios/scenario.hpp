@@ -38,6 +38,7 @@ struct Scenario {
 std::function<Figures(const System&, const Parameters&)> in_session(Figures (*measure)(Session&));
 
 Scenario graph_scenario();
+Scenario fat_scenario();
 Scenario fine_scenario();
 Scenario tiles_scenario();
 Scenario notice_scenario();

@@ -43,11 +43,20 @@ class VerdictTest(unittest.TestCase):
         record.add_peer("wrong", row, {"seconds": 1, "digest": "02"})
         self.assertEqual(record.fault(row), "the digests differ")
 
+    def test_a_rate_counts_as_the_time_for_one_record(self) -> None:
+        (row,) = rows.load("fat-50us")
+        record = verdicts.Record(floors={row.name: {"floor_records_per_s": 600e3}})
+        record.add("new", row, {"records_per_s": 300e3})
+        record.add_peer("slow", row, {"records_per_s": 100e3})
+        record.add_peer("quick", row, {"records_per_s": 200e3})
+        self.assertIn("|fat-50us|300|200 quick, 100 slow|0.50|", verdicts.report(record, [row]))
+
     def test_only_an_earlier_version_may_lack_a_case(self) -> None:
         (row,) = rows.load("popular-tiles")
         lacking = {"error": "landfall: graph has no case 'popular-tiles-8x4'"}
         record = verdicts.Record()
         record.add("old", row, dict(lacking))
+        record.add("old", row, {"error": "Run with --help for more information. exit code 105"})
         record.add("new", row, {"seconds": 1.5})
         self.assertEqual(record.fault(row), "")
         self.assertIn("1.50", verdicts.report(record, [row]))

@@ -30,6 +30,11 @@ Figures only_case(const launch::Command& command, Rank ranks = 1) {
   return result["cases"].front();
 }
 
+/// It counts only what ends within its time, which must hold some tasks under a sanitizer too.
+std::string fat(const std::string& arguments) {
+  return "fat --senders 3 --workers 2 --circulating 20 --depth 100 --seconds 1 " + arguments;
+}
+
 struct Smoke {
   std::string name;
   std::string arguments;
@@ -57,6 +62,13 @@ INSTANTIATE_TEST_SUITE_P(
               "/floor_seconds"},
         Smoke{"hub", "graph --senders 2 --workers 2 --graph halo --steps 3 --floor hub",
               "/floor_seconds"},
+        Smoke{"star", "graph --case star-fat --senders 3 --workers 2 --steps 3", "/times_bound"},
+        Smoke{"fat", fat("--block-bytes 100k --tile-rate 1gbit"), "/tile_gbit_s"},
+        Smoke{"fat_ring", fat("--queue ring"), "/record_us/p99"},
+        Smoke{"fat_one_tag", fat("--tags one"), "/record_us/p99"},
+        Smoke{"fat_recovered", fat("--recovered yes"), "/records_per_s"},
+        Smoke{"fat_hub", fat("--floor hub --tile-rate 1gbit"), "/floor_records_per_s"},
+        Smoke{"fat_memory", fat("--floor shared-memory"), "/floor_records_per_s"},
         Smoke{"tiles", "tiles --senders 2 --depth 500 --busy yes --workers 1", "/fairness/jain"},
         Smoke{"notice", "notice --depth 0 --ranks 4 --tags one", "/record_us/p99"},
         Smoke{"rate", "rate --depth 100 --workers 2", "/messages_per_s"},

@@ -1,9 +1,11 @@
 #include "replay/graph/patterns.hpp"
 
 #include <array>
+#include <set>
 
 #include <fmt/format.h>
 
+#include "common/zipf.hpp"
 #include "replay/graph/sketch.hpp"
 #include "replay/graph/solvers.hpp"
 
@@ -97,17 +99,36 @@ void draw_busy_sink(Sketch& sketch) {
 /// Zipf's law, so a few tiles are wanted everywhere and most by a few ranks.
 void draw_popular_tiles(Sketch& sketch) {
   Rows tiles(sketch.steps);
-  std::vector<std::uint64_t> weight_through;
-  std::uint64_t total_weight = 0;
   for (Row& tile : tiles) {
     tile = sketch.add(0, brief_us, sketch.dice.log_uniform(sketch.bytes >> 8U, sketch.bytes, 8));
-    total_weight += 1'000'000 / (weight_through.size() + 1);
-    weight_through.push_back(total_weight);
   }
+  const common::Zipf popularity(tiles.size());
   for (std::uint32_t pick = 0; pick < 2 * sketch.steps; ++pick) {
     for (Rank rank = 1; rank < sketch.ranks; ++rank) {
-      const auto picked = std::ranges::upper_bound(weight_through, sketch.dice.below(total_weight));
-      sketch.add(rank, sketch.about(2'000), 0, {tiles[picked - weight_through.begin()]});
+      const Row picked = tiles[popularity.draw(sketch.dice)];
+      sketch.add(rank, sketch.about(2'000), 0, {picked});
+    }
+  }
+}
+
+/// Rank 0 runs 80 chains of tasks for each core. Each task's block goes to one or two other ranks,
+/// picked by Zipf's law, whose answers the next task needs.
+void draw_star(Sketch& sketch) {
+  const common::Zipf popularity(sketch.ranks - 1);
+  std::vector<Rows> answers(std::size_t{80} * sketch.cores);
+  for (std::uint32_t step = 0; step < sketch.steps; ++step) {
+    Rows tasks;
+    for (Rows& inputs : answers) {
+      tasks.push_back(sketch.add(0, sketch.about(150), sketch.bytes, std::exchange(inputs, {})));
+    }
+    for (std::size_t chain = 0; chain < tasks.size(); ++chain) {
+      std::set<Rank> asked;
+      while (asked.size() < (chain % 5 < 3 && sketch.ranks > 2 ? 2 : 1)) {
+        asked.insert(1 + popularity.draw(sketch.dice));
+      }
+      for (const Rank rank : asked) {
+        answers[chain].push_back(sketch.add(rank, 1, sketch.bytes, {tasks[chain]}));
+      }
     }
   }
 }
@@ -127,6 +148,7 @@ constexpr std::array patterns{
     Pattern{"transpose", draw_transpose, 2 << 20, 1},
     Pattern{"ranked-fan-out", draw_ranked_fan_out, 96 << 20, 1},
     Pattern{"popular-tiles", draw_popular_tiles, 256 << 20, 24},
+    Pattern{"star", draw_star, 4096, 100},
     Pattern{"incast", draw_incast, 256 << 10, 20'000},
     Pattern{"busy-sink", draw_busy_sink, 256 << 10, 35'000},
     Pattern{"halo", draw_halo, 128 << 10, 400},
