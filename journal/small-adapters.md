@@ -37,7 +37,7 @@ the library's, and loses the captures of a callback that another calls and destr
 
 **Outside `run`.** Any thread of the queue's own shares a number with one of the program's. Holding callbacks until the next
 `run` would let `block_on` for a drain return before them, which is a new wrong answer. So the thread that made the queue runs
-them while it is in `block_on`. A program that waits there on a future needs `AtOnce`, and is told so after 8 s.
+them while it is in `block_on`, though never one inside another. A program that waits there on a future needs `AtOnce`, and is told so after 8 s.
 
 **When a region ends.** A callback that began after `finish` may wait for later ones, so those must start. But a steady stream
 must not keep the region open. So the team stops starting callbacks, and goes on again if the last ones outlast a wait that
@@ -59,4 +59,16 @@ only prints the warning after 8 s stays too.
 - With over 64 ready tasks for each thread, libgomp queues no runner, so a callback's priority does not help. Thread 0 used to
   run it after a second.
 - A `Message` or `Pinned` holds its room until the tasks have ended.
+- Programs whose workers all wait for a plain callback hang until it is wrapped.
 
+## Measured
+
+All 14 cases of the prototype's test were right in 5 of 5 runs under both compilers. Five of them needed `AtOnce`.
+
+A chain of 20,000 messages to self, each taken by a callback, ran 11 times in turn on each version. It had four cores of a busy
+host. The table gives µs for a step: the median, with the best and worst. The differences are within the noise.
+
+| | 0.5 | Now |
+|---|---|---|
+| OpenMP, three threads | 30.5 (27.6 to 40.5) | 29.7 (27.9 to 35.5) |
+| oneTBB, two slots | 25.7 (22.6 to 30.6) | 24.3 (20.4 to 26.6) |

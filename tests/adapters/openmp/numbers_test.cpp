@@ -91,6 +91,17 @@ TEST_F(OpenMpNumbers, OutsideRunOnlyTheThreadThatMadeTheQueueRunsCallbacks) {
   EXPECT_EQ(runner.load(), std::this_thread::get_id());
 }
 
+TEST_F(OpenMpNumbers, OutsideRunNoCallbackStartsInsideAnother) {
+  submit(*queue, [&] {
+    submit(*queue, [&] { ++intact; });
+    block_on_success([](Callback done) { node->drain(std::move(done)); });
+    EXPECT_EQ(intact, 0);
+  });
+  barrier();
+  barrier();
+  EXPECT_EQ(intact, 1);
+}
+
 TEST_F(OpenMpNumbers, ATeamOfOneStartsNoCallbackInsideAnother) {
   const auto start = [&](const Finish& finish) {
     submit(*queue, [&] { ++intact; });

@@ -185,14 +185,5 @@ TEST_F(OpenMp, ATeamOfOneRunsNoCallbackBesideASlowOne) {
   queue->run(start, 1);
 }
 
-TEST_F(OpenMp, ACallbackOutsideAnyRegionMayWaitForALaterOne) {
-  block_on([](Callback then) {
-    submit(*queue, [then = std::move(then)]() mutable {
-      wait_for_a_later_callback();
-      then({});
-    });
-  });
-}
-
 }  // namespace
 }  // namespace landfall::test

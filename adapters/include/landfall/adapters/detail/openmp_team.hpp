@@ -173,12 +173,15 @@ class Team final : public ReadyQueue, public std::enable_shared_from_this<Team> 
   }
 
   void tell_the_owner() {
-    if (jobs_.size() == 0 || has_lost_its_queue_ || is_owner_told_.exchange(true)) return;
+    if (is_open_ || jobs_.size() == 0 || has_lost_its_queue_ || is_owner_told_.exchange(true))
+      return;
     owner_->push(Batch(Job::from([weak = weak_from_this()] {
       const std::shared_ptr<Team> self = weak.lock();
       if (!self) return;
-      self->is_owner_told_ = false;
+      // The owner counts as told meanwhile, so a job's own `block_on` starts no other job.
       self->run_outside(self->jobs_.pushed());
+      self->is_owner_told_ = false;
+      self->tell_the_owner();
     })));
   }
 
@@ -187,8 +190,6 @@ class Team final : public ReadyQueue, public std::enable_shared_from_this<Team> 
     while (!is_open_ && jobs_.popped() < last) {
       Job* const job = jobs_.pop();
       if (job == nullptr) return;  // Its push has not finished, and will tell the owner.
-      // The job may wait for one of the others.
-      tell_the_owner();
       run_job(*job);
     }
   }
