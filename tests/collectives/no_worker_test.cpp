@@ -168,32 +168,6 @@ TEST(AProgramsFunction, RunsAndIsDestroyedOnlyOnWorkers) {
   }
 }
 
-TEST(APostThatSucceeds, NeverPushesToAQueueThatTakesALock) {
-  static thread_local bool is_posting = false;
-  struct Watched final : ReadyQueue {
-    void push(Batch batch) noexcept override {
-      EXPECT_FALSE(is_posting);
-      pool.push(std::move(batch));
-    }
-    ThreadPool pool;
-  } queue;
-  constexpr Rank ranks = 12;
-  Nodes nodes(ranks, {}, 1, {{0, &queue}});
-  for (int round = 0; round < 300; ++round) {
-    const auto others = on_each(ranks - 1, [&](Rank rank) {
-      return contribute(nodes[rank + 1].collectives(), 0, tag, std::vector{1}, std::plus<>());
-    });
-    is_posting = true;
-    const Transfer sum =
-        reduce(nodes[0].collectives(), everyone, tag, std::vector{1}, std::plus<>());
-    const Transfer alone = reduce(nodes[0].collectives(), 0, tag + 1, std::vector{1}, Reduce::sum);
-    is_posting = false;
-    ASSERT_THAT(result_of<int>(sum), ElementsAre(ranks));
-    ASSERT_THAT(result_of<int>(alone), ElementsAre(1));
-    wait_for(others);
-  }
-}
-
 TEST(SumThreads, BeginWithTheFirstLargeSumAndEndWithTheNode) {
   Nodes nodes(2);
   const auto add_up = [&](std::size_t count) {

@@ -53,14 +53,46 @@ TEST(ARelayWithABadPage, PassesOnNoChunkThatFailedToArrive) {
   }
 }
 
+/// Keeps the node's multicasts on one tag from beginning, and so their other steps from running.
+class HeldTag {
+ public:
+  HeldTag(const Node& node, Tag held)
+      : registry_(collectives::Registry::of(node)),
+        turn_(std::numeric_limits<ChannelId>::max(), held) {
+    Job& unused = *Job::from({});
+    EXPECT_TRUE(registry_->enter(turn_, unused));
+    unused.run();
+  }
+
+  /// Begins the next one on this thread, as a post does.
+  void release() { registry_->leave(turn_)->run(); }
+
+ private:
+  std::shared_ptr<collectives::Registry> registry_;
+  collectives::Registry::Turn turn_;
+};
+
+TEST(LateSteps, AreNotTakenByAPosterWhoMayHoldTheQueuesLock) {
+  struct Watched final : ReadyQueue {
+    void push(Batch batch) noexcept override {
+      EXPECT_NE(std::this_thread::get_id(), poster);
+      pool.push(std::move(batch));
+    }
+    std::thread::id poster = std::this_thread::get_id();
+    ThreadPool pool;
+  } queue;
+  Nodes nodes(2, {}, 1, {{0, &queue}});
+  HeldTag held(nodes[0], tag);
+  const Transfer sent = multicast(nodes[0].collectives(), 1, tag, pattern(100));
+  nodes[0].channel(std::numeric_limits<ChannelId>::max()).revoke("enough");
+  ASSERT_TRUE(eventually([&] { return inspect(nodes[0]).pending_operations == 0; }));
+  held.release();
+  EXPECT_THAT(sent.wait(), FailedWith(ErrorCode::revoked));
+}
+
 TEST(LateSteps, GiveAReplacementNothingThatItsPredecessorAskedFor) {
   Nodes nodes(2);
-  // The root's steps wait for its `begin`, and that waits for the tag while the test holds it.
-  const auto registry = collectives::Registry::of(nodes[0]);
-  collectives::Registry::Turn turn(std::numeric_limits<ChannelId>::max(), 1);
-  Job& unused = *Job::from({});
-  ASSERT_TRUE(registry->enter(turn, unused));
-  unused.run();
+  HeldTag held(nodes[0], 1);
   const Transfer sent = multicast(nodes[0].collectives(), 1, 1, pattern(100));
   receive_multicast(nodes[1].collectives(), 0, 1, 1, 100);
   ASSERT_TRUE(eventually([&] { return inspect(nodes[0]).early_bytes > 0; }));
@@ -71,7 +103,7 @@ TEST(LateSteps, GiveAReplacementNothingThatItsPredecessorAskedFor) {
   EXPECT_THAT(readmitted.next(), Succeeded());
 
   const Transfer another = receive_multicast(nodes[1].collectives(), 0, 1, 2, 100);
-  registry->leave(turn)->run();
+  held.release();
   EXPECT_THAT(another.wait(), FailedWith(ErrorCode::revoked));
   EXPECT_FALSE(sent.wait().ok());
 }
