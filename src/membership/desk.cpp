@@ -82,6 +82,10 @@ wire::Letter Desk::answer(const wire::Greeting& greeting, Clock::time_point now)
     answer.greeting.target_life = seat != nullptr ? seat->mandate.dead_holders() : 0;
     answer.greeting.is_retry = following(now);
     answer.enclose(backing.unheard);
+  } else if (request == Request::census) {
+    const Clock::duration lately = std::min<std::uint64_t>(greeting.session, 60'000) * 1ms;
+    if (const Seat* const seat = seat_for(greeting.sender.run))
+      answer.enclose(seat->mandate.census(now - lately));
   }
   return answer;
 }
@@ -98,6 +102,9 @@ void Desk::answer_rank(const wire::Greeting& greeting, wire::Letter& answer,
     seat->mandate.note_told(greeting.sender);
     const Job& job = seat->arbiter.job();
     if (seat->arbiter.is_view_over()) answer.greeting.session = job.view().number;
+    // The word itself would be news at every report.
+    if (const auto since = seat->mandate.answered_since(); since && job.holds(greeting.sender))
+      answer.greeting.target_life = (now - *since) / 1ms + 1;
     wire::KeepersWord word = seat->mandate.word();
     if (seat->mandate.is_sure() && seat->arbiter.is_stuck())
       word.standing = wire::KeepersWord::Standing::cut_off;
@@ -267,6 +274,7 @@ void Desk::decide(Clock::time_point now) {
   });
   for (auto& each : seats_) {
     Seat& seat = each.second;
+    seat.mandate.count_answers(now);
     const auto next_entry = [&]() -> std::optional<Entry> {
       seat.mandate.review();
       if (auto abort = due_abort(seat)) {
@@ -290,11 +298,11 @@ std::vector<wire::Member> Desk::doubts(Clock::time_point now) const {
   return doubts;
 }
 
-void Desk::note_call(const wire::Member& process, bool has_answered, Clock::time_point now) {
+void Desk::note_call(const wire::Member& process, CallResult result, Clock::time_point now) {
   Seat* const seat = seat_for(process.run);
   if (seat == nullptr) return;
-  seat->mandate.note_call(process, has_answered);
-  if (has_answered) seat->arbiter.note_answer(process, now);
+  seat->mandate.note_call(process, result, now);
+  if (result == CallResult::running) seat->arbiter.note_answer(process, now);
 }
 
 bool Desk::is_followed(Clock::time_point now) const {

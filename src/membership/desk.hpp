@@ -39,8 +39,7 @@ class Desk {
 
   /// Processes that the keeper should call, since it does not hear them and a decision hangs on it.
   [[nodiscard]] std::vector<wire::Member> doubts(Clock::time_point now) const;
-  /// One of them has answered as a running rank, or else is gone from its address.
-  void note_call(const wire::Member& process, bool has_answered, Clock::time_point now);
+  void note_call(const wire::Member& process, CallResult result, Clock::time_point now);
 
   /// For the ranks of that job. It covers every change of holders that any answer has told of.
   [[nodiscard]] wire::Letter notice(const wire::Run& run) const;

@@ -24,6 +24,13 @@ struct Entry {
     abort,   ///< The launch ends with the status `number`, for the cause `text`.
   };
 
+  /// The `number` of a `replace` or a `retire`: what its writer knew of the processes that it ends.
+  enum Deaths : std::uint8_t {
+    unknown,    ///< They may still run.
+    witnessed,  ///< They have ended.
+    declared,   ///< So have all earlier processes of their ranks, on the operator's word.
+  };
+
   Kind kind = Kind::found;
   std::vector<wire::Member> members{};  ///< Their `run` says which job each belongs to.
   std::uint64_t number = 0;

@@ -113,6 +113,10 @@ Follower::Answer Follower::take(const wire::Letter& answer) {
   while (settled_length_ < std::min(word.settled, copy.length()))
     settled_.follow(copy.at(settled_length_++));
   vouch_for_changes();
+  age_of_majority_.reset();
+  if (const std::chrono::milliseconds age(answer.greeting.target_life);
+      age.count() > 0 && age < std::chrono::hours(24))
+    age_of_majority_ = age;
   ended_view_ = std::max(ended_view_, answer.greeting.session);
   return Answer::taken;
 }

@@ -45,6 +45,8 @@ class Follower {
   [[nodiscard]] const Job& job() const { return job_; }
   /// From the last answer that was taken.
   [[nodiscard]] const wire::KeepersWord& word() const { return word_; }
+  /// How long before that answer a majority was last known to follow the keeper, if it says so.
+  [[nodiscard]] std::optional<Clock::duration> age_of_majority() const { return age_of_majority_; }
   /// Whether the keeper waits to hear that its last answer has arrived. It says so once.
   bool take_urge() { return std::exchange(owes_a_report_, false); }
   /// The newest view, if it is settled, and this process is a member and has not been given it yet.
@@ -69,6 +71,7 @@ class Follower {
   wire::KeepersWord word_;
   wire::Legacy legacy_;       ///< For that keeper, from the one before it.
   wire::Legacy next_legacy_;  ///< From that keeper, for the next.
+  std::optional<Clock::duration> age_of_majority_;
   bool owes_a_report_ = false;
   bool knows_a_sure_keeper_ = false;
   bool has_pledged_ = false;        ///< In a report that a keeper would count.

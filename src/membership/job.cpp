@@ -7,7 +7,23 @@ namespace landfall::membership {
 void Job::follow(const Entry& entry) {
   if (entry.kind == Entry::Kind::view) return begin_view(entry.number);
   if (entry.kind == Entry::Kind::commit) return commit(entry.number, entry.text);
-  for (const wire::Member& member : entry.members) apply(entry.kind, member);
+  for (const wire::Member& member : entry.members) {
+    apply(entry.kind, member);
+    if (entry.kind == Entry::Kind::finish || entry.number == Entry::unknown) continue;
+    const std::uint32_t last = member.generation - (entry.kind == Entry::Kind::replace ? 1 : 0);
+    const std::uint32_t first = entry.number == Entry::declared ? 0 : last;
+    std::erase_if(unwitnessed_, [&](const Ousted& each) {
+      const wire::Member& process = each.process;
+      return process.rank == member.rank && first <= process.generation &&
+             process.generation <= last;
+    });
+  }
+}
+
+void Job::begin_view(std::uint64_t number) {
+  view_ = {number, places(), endings_, checkpoint_};
+  if (!is_done()) workers_ = view_.places;
+  std::erase_if(unwitnessed_, [this](const Ousted& each) { return is_held(each.process.rank); });
 }
 
 void Job::record(const Entry& entry) {
@@ -33,7 +49,10 @@ void Job::apply(Entry::Kind kind, const wire::Member& member) {
     if (present.is_vacancy() || !has_finished_[member.rank]) ++forced_endings_;
   }
   if (kind == Entry::Kind::replace) replacements_.insert(member.life);
-  if (is_held(member.rank)) ousted_[changes_ + 1] = present;
+  if (is_held(member.rank)) {
+    ousted_[changes_ + 1] = present;
+    unwitnessed_.push_back({present, view_.number});
+  }
   present = next;
   changed_at_[member.rank] = ++changes_;
   has_finished_[member.rank] = false;

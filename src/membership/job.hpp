@@ -24,6 +24,12 @@ struct ViewStart {
   std::optional<Checkpoint> checkpoint{};
 };
 
+/// A process that the log has ended while it may have been running.
+struct Ousted {
+  wire::Member process;
+  std::uint64_t view = 0;  ///< The newest at that time.
+};
+
 /// Who holds each rank of one job, according to the entries so far.
 class Job {
  public:
@@ -48,10 +54,7 @@ class Job {
   /// earlier state, so it does nothing for a process that has been superseded.
   void apply(Entry::Kind kind, const wire::Member& member);
 
-  void begin_view(std::uint64_t number) {
-    view_ = {number, places(), endings_, checkpoint_};
-    if (!is_done()) workers_ = view_.places;
-  }
+  void begin_view(std::uint64_t number);
   void commit(std::uint64_t number, const std::string& note);
 
   [[nodiscard]] std::uint64_t stage() const { return stage_; }
@@ -94,6 +97,8 @@ class Job {
   [[nodiscard]] std::uint64_t changes() const { return changes_; }
   /// The processes that have been retired or replaced since so many of them, the latest first.
   [[nodiscard]] Roster ousted_since(std::uint64_t changes) const;
+  /// Those whose death the log does not have, until a later process of their rank is in a view.
+  [[nodiscard]] const std::vector<Ousted>& unwitnessed() const { return unwitnessed_; }
   /// The count at that rank's last change.
   [[nodiscard]] std::uint64_t changed_at(Rank rank) const { return changed_at_[rank]; }
 
@@ -128,6 +133,7 @@ class Job {
   std::vector<std::uint64_t> changed_at_;
   std::set<std::uint64_t> replacements_;
   std::map<std::uint64_t, wire::Member> ousted_;  ///< By the count of changes.
+  std::vector<Ousted> unwitnessed_;
   std::uint64_t endings_ = 0;
   std::uint64_t forced_endings_ = 0;
   std::uint64_t changes_ = 0;

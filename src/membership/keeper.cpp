@@ -143,9 +143,11 @@ void Keeper::look_into_doubts() {
       next_calls_[process.life] = Clock::now() + doubt_period;
       const std::uint64_t life = outcome.message.greeting.sender.life;
       if (is_gone(process, outcome)) {
-        desk_.note_call(process, /*has_answered=*/false, Clock::now());
-      } else if (life == process.life && !outcome.is(wire::Verdict::joining)) {
-        desk_.note_call(process, /*has_answered=*/true, Clock::now());
+        desk_.note_call(process, CallResult::gone_from_its_address, Clock::now());
+      } else if (life == process.life) {
+        const bool is_joining = outcome.is(wire::Verdict::joining);
+        desk_.note_call(process, is_joining ? CallResult::joining : CallResult::running,
+                        Clock::now());
       }
     });
   }

@@ -39,10 +39,10 @@ Roster Log::processes_to_end(Entry::Kind kind, const Job& job, std::span<const R
   return processes;
 }
 
-bool Log::end_ranks(Entry::Kind kind, std::span<const Rank> ranks) {
+bool Log::end_ranks(Entry::Kind kind, std::span<const Rank> ranks, Entry::Deaths deaths) {
   refresh();
   // They are chosen once, so that a replacement which gets in first is not ended in their place.
-  Entry entry{kind};
+  Entry entry{kind, {}, deaths};
   for (const Job& job : jobs())
     std::ranges::copy(processes_to_end(kind, job, ranks), std::back_inserter(entry.members));
   if (entry.members.empty()) return false;
@@ -50,14 +50,25 @@ bool Log::end_ranks(Entry::Kind kind, std::span<const Rank> ranks) {
   return true;
 }
 
-void Log::end(Entry entry, const std::function<void(const Roster&)>& check) {
+void Log::end(Entry entry, const Judge& judge) {
   append([&] {
     std::erase_if(entry.members, [&](const wire::Member& member) {
       const Job& job = *find(member.run);
       return job.roster()[member.rank].life != member.life ||
              (entry.kind == Entry::Kind::finish && !job.is_held(member.rank));
     });
-    if (check) check(entry.members);
+    if (judge && !entry.members.empty()) entry.number = judge(entry.members);
+    return entry.members.empty() ? std::nullopt : std::optional(entry);
+  });
+}
+
+void Log::declare_dead(const Job& job, std::span<const Rank> ranks) {
+  append([&] {
+    Entry entry{Entry::Kind::retire, {}, Entry::declared};
+    for (const Ousted& ousted : job.unwitnessed()) {
+      if (std::ranges::count(ranks, ousted.process.rank) > 0)
+        entry.members.push_back(ousted.process);
+    }
     return entry.members.empty() ? std::nullopt : std::optional(entry);
   });
 }

@@ -16,6 +16,9 @@ namespace landfall::membership {
 /// them, and the others read what it wrote and decide again. Calls throw what the storage throws.
 class Log : public History {
  public:
+  /// Gives the `number` of an entry that is about to end these processes, or throws.
+  using Judge = std::function<Entry::Deaths(const Roster&)>;
+
   explicit Log(std::shared_ptr<Storage> storage) : storage_(std::move(storage)) {}
 
   [[nodiscard]] Storage& storage() const { return *storage_; }
@@ -28,12 +31,14 @@ class Log : public History {
   /// Makes one entry of that kind, `retire` or `finish`, for the processes that hold these ranks
   /// now, in every job. In the newest job, `retire` also takes those that have finished. Returns
   /// false if there are none.
-  bool end_ranks(Entry::Kind kind, std::span<const Rank> ranks);
+  bool end_ranks(Entry::Kind kind, std::span<const Rank> ranks,
+                 Entry::Deaths deaths = Entry::unknown);
   // Its two steps, for a caller that may have to repeat the second.
   [[nodiscard]] Roster processes_to_end(Entry::Kind kind, const Job& job,
                                         std::span<const Rank> ranks) const;
-  /// `check` gets the processes that are left before each offer, and may throw.
-  void end(Entry entry, const std::function<void(const Roster&)>& check = {});
+  void end(Entry entry, const Judge& judge = {});
+  /// Enters the operator's word on the earlier processes of these ranks, where that is news.
+  void declare_dead(const Job& job, std::span<const Rank> ranks);
   /// Says that this rank of the newest job, if it is retired, will have no further process.
   void close_vacancy(Rank rank);
 

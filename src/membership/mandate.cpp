@@ -37,7 +37,9 @@ bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire:
   if (!is_sure_ && report.knows_more && !report.knows_a_sure_keeper) return false;
   // One that has made this keeper sure before says nothing of the keepers since.
   const bool is_used_up = report.legacy.term < sure_term_;
-  pledges_[sender.life] = {length, now, is_used_up ? wire::Legacy{} : report.legacy};
+  Pledge& pledge = pledges_[sender.life];
+  pledge = {length, now, is_used_up ? wire::Legacy{} : report.legacy, pledge.heard_at,
+            report.call_ms * 1ms};
   if (!is_own_(sender.endpoint.address)) alone_since_.reset();
   longest_outage_ = std::max<Clock::duration>(longest_outage_, report.peer_timeout_ms * 5ms);
   for (const Rank rank : report.closed) {
@@ -60,9 +62,10 @@ void Mandate::declare_dead(const wire::Member& process, bool is_excused) {
   }
 }
 
-void Mandate::note_call(const wire::Member& process, bool has_answered) {
-  (has_answered ? answered_ : refused_).insert(process.life);
-  if (has_answered) refused_.erase(process.life);
+void Mandate::note_call(const wire::Member& process, CallResult result, Clock::time_point now) {
+  if (result == CallResult::gone_from_its_address) return void(refused_.insert(process.life));
+  answers_[process.life] = {now, result == CallResult::joining};
+  refused_.erase(process.life);
 }
 
 bool Mandate::is_dead(const wire::Member& process) const {
@@ -232,7 +235,7 @@ void Mandate::count_pledges() {
 /// could make that one sure too, unless they first hold an entry that it cannot have.
 std::optional<Entry> Mandate::retirement_of_the_excused() const {
   if (!lacks_only_the_excused_) return std::nullopt;
-  Entry entry{Entry::Kind::retire, job_.holders()};
+  Entry entry{Entry::Kind::retire, job_.holders(), Entry::declared};
   std::erase_if(entry.members, [this](const auto& each) { return !excused_.contains(each.life); });
   return entry.members.empty() ? std::nullopt : std::optional(entry);
 }
@@ -274,8 +277,80 @@ bool Mandate::awaits_an_outages_end(Clock::time_point now) {
   return now - *alone_since_ < longest_outage_;
 }
 
+Stance::Kind Mandate::stance_of(const wire::Member& process, Clock::time_point now) const {
+  if (is_gone(process)) return Stance::Kind::ended;
+  const Clock::duration lately = std::max<Clock::duration>(2s, 4 * busy_report_period(job_.size()));
+  const auto pledge = pledges_.find(process.life);
+  if (pledge != pledges_.end() &&
+      now - pledge->second.heard_at < lately + 2 * pledge->second.call_time)
+    return Stance::Kind::with_us;
+  const auto answer = answers_.find(process.life);
+  if (answer == answers_.end() || now - answer->second.at >= lately) return Stance::Kind::apart;
+  return answer->second.is_joining ? Stance::Kind::joining : Stance::Kind::with_us;
+}
+
+/// A view is counted too, since ranks that made the majority for a retirement may have ended since,
+/// before they could tell the retired.
+bool Mandate::leaves_a_majority(const Entry& decision, Clock::time_point now) const {
+  const bool is_view = decision.kind == Entry::Kind::view;
+  if (job_.is_done() ||
+      (is_view ? job_.unwitnessed().empty() : decision.kind != Entry::Kind::retire))
+    return true;
+  std::set<std::uint64_t> going;
+  for (const wire::Member& member : is_view ? Roster{} : decision.members) {
+    if (!is_gone(member)) going.insert(member.life);
+  }
+  const auto stance_after = [&](const wire::Member& process) -> Stance {
+    return {going.contains(process.life) ? Stance::Kind::apart : stance_of(process, now)};
+  };
+  return (!is_view && going.empty()) || count_side(job_, stance_after).is_reached();
+}
+
+void Mandate::count_answers(Clock::time_point now) {
+  if (now < next_count_) return;
+  next_count_ = now + 50ms;
+  answered_since_.reset();
+  if (!is_sure_) return;
+  const auto heard_at = [this](const wire::Member& process) -> Stance {
+    if (is_gone(process)) return {Stance::Kind::ended};
+    const auto pledge = pledges_.find(process.life);
+    return pledge == pledges_.end() ? Stance{}
+                                    : Stance{Stance::Kind::with_us, pledge->second.heard_before_at};
+  };
+  answered_since_ = count_side(job_, heard_at).heard_since();
+  if (!answered_since_ || origin_ == Origin::launcher || are_anchors_dead()) return;
+  // Half of the job may be on this host, and the other half have another keeper by now.
+  Clock::time_point anchored_at{};
+  for (const wire::Member& anchor : anchors_)
+    anchored_at = std::max(anchored_at, heard_at(anchor).at);
+  answered_since_ = std::min(*answered_since_, anchored_at);
+}
+
+std::vector<wire::Standing> Mandate::census(Clock::time_point heard_since) const {
+  Roster processes = job_.holders();
+  for (const Ousted& ousted : job_.unwitnessed()) processes.push_back(ousted.process);
+  std::vector<wire::Standing> census;
+  for (const wire::Member& process : processes) {
+    const auto pledge = pledges_.find(process.life);
+    if (is_gone(process) || (pledge != pledges_.end() && pledge->second.heard_at > heard_since))
+      census.push_back({process, is_gone(process) ? 1U : 0U});
+  }
+  return census;
+}
+
 std::optional<Entry> Mandate::permit(std::optional<Entry> decision, Clock::time_point now) {
   is_held_back_ = false;
+  lacks_a_majority_ = decision && !leaves_a_majority(*decision, now);
+  if (lacks_a_majority_) return std::nullopt;
+  decision = keep_an_anchor(std::move(decision), now);
+  if (decision && decision->kind == Entry::Kind::retire &&
+      std::ranges::all_of(decision->members, std::bind_front(&Mandate::is_gone, this))) {
+    decision->number = Entry::witnessed;
+  }
+  return decision;
+}
+
+std::optional<Entry> Mandate::keep_an_anchor(std::optional<Entry> decision, Clock::time_point now) {
   const bool retires = decision && decision->kind == Entry::Kind::retire;
   if (origin_ == Origin::launcher && retires && awaits_an_outages_end(now)) return std::nullopt;
   if (origin_ == Origin::launcher || are_anchors_dead()) return decision;
@@ -306,7 +381,9 @@ std::optional<Entry> Mandate::permit(std::optional<Entry> decision, Clock::time_
 /// has had a keeper would soon report that, once calls get through to its host.
 bool Mandate::is_unkept(Clock::time_point now) {
   const auto has_spoken = [this](const wire::Member& holder) {
-    return answered_.contains(holder.life) || pledges_.contains(holder.life);
+    const auto answer = answers_.find(holder.life);
+    return (answer != answers_.end() && !answer->second.is_joining) ||
+           pledges_.contains(holder.life);
   };
   const auto is_in_reach = [&](const wire::Member& holder) {
     return has_spoken(holder) || is_gone(holder) || refused_.contains(holder.life);
@@ -356,7 +433,13 @@ Roster Mandate::unheard(Clock::time_point now) const {
 }
 
 std::vector<wire::Member> Mandate::doubts(Clock::time_point now) const {
-  return now < doubts_until_ ? unheard(now) : Roster{};
+  if (!lacks_a_majority_) return now < doubts_until_ ? unheard(now) : Roster{};
+  // They may have had no cause to report.
+  Roster silent = job_.holders();
+  std::erase_if(silent, [&](const wire::Member& holder) {
+    return stance_of(holder, now + 1s) != Stance::Kind::apart;
+  });
+  return silent;
 }
 
 Backing Mandate::backing(Clock::time_point now) const {
@@ -407,7 +490,7 @@ wire::KeepersWord Mandate::word() const {
           .spared_host = spared_.empty() || anchored_at_ == job_.changes() || can_spare_its_host()
                              ? spared_host_
                              : wire::HostAddress{},
-          .standing = is_held_back_ ? Standing::cut_off : Standing::sure};
+          .standing = is_held_back_ || lacks_a_majority_ ? Standing::cut_off : Standing::sure};
 }
 
 }  // namespace landfall::membership

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "membership/electorate.hpp"
 #include "membership/job.hpp"
 #include "membership/storage.hpp"
 #include "wire/view_report.hpp"
@@ -14,6 +15,9 @@ namespace landfall::membership {
 
 /// Whether an address belongs to the keeper's host.
 using OwnHost = std::function<bool(const wire::HostAddress&)>;
+
+/// Of a keeper's call to a process.
+enum class CallResult : std::uint8_t { running, joining, gone_from_its_address };
 
 /// A keeper's right to decide for one job, although other keepers may have come before it and may
 /// come after it. It makes no calls and reads no clock. See docs/design/views.md, and
@@ -49,10 +53,11 @@ class Mandate {
   /// On the operator's word. The process `is_excused` if it also relied on nothing that the log
   /// lacks.
   void declare_dead(const wire::Member& process, bool is_excused);
-  /// The process has answered the keeper's call, or its host has refused that.
-  void note_call(const wire::Member& process, bool has_answered);
+  void note_call(const wire::Member& process, CallResult result, Clock::time_point now);
   /// Takes in what has been noted, and the job as it is now.
   void review();
+  /// Works out `answered_since`. Call it just after catching up with the log.
+  void count_answers(Clock::time_point now);
 
   /// The entry that the ranks must have before this keeper can be sure, if one is due.
   [[nodiscard]] std::optional<Entry> retirement_of_the_excused() const;
@@ -73,6 +78,10 @@ class Mandate {
   [[nodiscard]] std::size_t heard_ranks(Clock::time_point now) const;
   /// The holders whose pledges it does not need.
   [[nodiscard]] std::size_t dead_holders() const;
+  /// Since when a majority has answered this keeper, if one has. Ranks may take a lease from that.
+  [[nodiscard]] std::optional<Clock::time_point> answered_since() const { return answered_since_; }
+  /// See `Request::census`.
+  [[nodiscard]] std::vector<wire::Standing> census(Clock::time_point heard_since) const;
   [[nodiscard]] Backing backing(Clock::time_point now) const;
   /// Whether ranks that have not asked may be told whom the log has ended.
   [[nodiscard]] bool may_announce() const;
@@ -83,6 +92,14 @@ class Mandate {
     std::uint64_t length = 0;
     Clock::time_point heard_at{};
     wire::Legacy legacy{};
+    /// The report before that. The last may have lain in a buffer while this keeper was stopped.
+    Clock::time_point heard_before_at{};
+    Clock::duration call_time{};
+  };
+
+  struct Answer {
+    Clock::time_point at{};
+    bool is_joining = false;
   };
 
   [[nodiscard]] std::uint64_t settled() const;
@@ -103,6 +120,10 @@ class Mandate {
   [[nodiscard]] Roster rival_founders() const;
   /// Processes that the log has ended, and that may have gone on with a keeper which lacks that.
   [[nodiscard]] Roster ousted_in_secret() const;
+  /// `is_heard` is too slow to notice a cut for this.
+  [[nodiscard]] Stance::Kind stance_of(const wire::Member& process, Clock::time_point now) const;
+  [[nodiscard]] bool leaves_a_majority(const Entry& decision, Clock::time_point now) const;
+  std::optional<Entry> keep_an_anchor(std::optional<Entry> decision, Clock::time_point now);
   bool awaits_an_outages_end(Clock::time_point now);
   bool is_unkept(Clock::time_point now);
   void count_pledges();
@@ -120,6 +141,9 @@ class Mandate {
   bool awaits_a_member_ = false;  ///< And not only processes that have yet to ask for a view.
   bool lacks_only_the_excused_ = false;
   bool is_held_back_ = false;
+  bool lacks_a_majority_ = false;  ///< For the last decision.
+  std::optional<Clock::time_point> answered_since_;
+  Clock::time_point next_count_{};
   std::optional<std::uint64_t> vouched_changes_;  ///< The most in any report.
   std::uint64_t settled_ = 0;
   Rank awaited_ = 0;
@@ -138,8 +162,8 @@ class Mandate {
   bool was_unkept_ = false;  ///< At the last entry that was offered.
   // By life.
   std::map<std::uint64_t, Pledge> pledges_;
-  std::set<std::uint64_t> told_, ended_, declared_dead_, excused_, answered_, refused_,
-      succeeded_on_its_host_;
+  std::map<std::uint64_t, Answer> answers_;  ///< To its calls.
+  std::set<std::uint64_t> told_, ended_, declared_dead_, excused_, refused_, succeeded_on_its_host_;
 };
 
 }  // namespace landfall::membership

@@ -9,6 +9,7 @@
 #include "bootstrap/text.hpp"
 #include "membership/abort.hpp"
 #include "membership/call_backs.hpp"
+#include "membership/canvass.hpp"
 #include "membership/roll_call.hpp"
 #include "membership/spare.hpp"
 #include "membership/witness.hpp"
@@ -94,7 +95,18 @@ void succeed_to_rank(wire::Member& self, const Job& job) {
 /// From this entry on, the rank's earlier processes are no longer part of the job.
 void enter(Joiner& joiner, Log& log, const Job& job, bool was_vacant) {
   wire::Member& self = joiner.self;
+  const auto predecessor = [&]() -> Roster {
+    const wire::Member& present = job.roster()[self.rank];
+    if (job.is_held(self.rank)) return {present};
+    for (const auto& [process, view] : job.unwitnessed()) {
+      if (process.rank == self.rank && process.generation == present.generation) return {process};
+    }
+    return {};
+  };
+  Canvass canvass(joiner.rpc, log, job, self.endpoint);
   insist(joiner, [&] {
+    log.refresh();
+    if (!job.has_named(self.life)) canvass.ask(predecessor());
     log.append([&]() -> std::optional<Entry> {
       refuse_if_aborted(log);
       if (job.has_named(self.life) || job.is_done()) return std::nullopt;
@@ -102,7 +114,7 @@ void enter(Joiner& joiner, Log& log, const Job& job, bool was_vacant) {
       if (was_vacant && job.is_held(self.rank)) report_superseded(self.rank);
       if (job.holders().size() <= (job.is_held(self.rank) ? 1 : 0)) report_end(self.rank);
       succeed_to_rank(self, job);
-      return Entry{Entry::Kind::replace, {self}};
+      return Entry{Entry::Kind::replace, {self}, canvass.permit(predecessor())};
     });
   });
   if (!job.has_named(self.life)) leave_finished_job(joiner, log, job);
@@ -207,7 +219,7 @@ class Takeover {
     const Clock::time_point earliest_end = Clock::now() + 1s;
     Clock::time_point next_look = Clock::now() + log_period;
     Clock::time_point hopeful_at = Clock::now();
-    while (!roll_.missing().empty()) {
+    while (is_entered_ ? !roll_.is_complete() : !roll_.missing().empty()) {
       if (!is_entered_ && has_heard_enough()) return;
       // Giving up is always safe, so refusals may count for that, once they outlast a hiccup.
       const Clock::time_point awake = Clock::now() - joiner_.rpc.time_paused();
@@ -267,6 +279,10 @@ class Takeover {
   }
 
   [[noreturn]] void time_out() const {
+    if (roll_.missing().empty()) {
+      give_up("this replacement for rank {} cannot join: {}", joiner_.self.rank,
+              explain_minority(roll_.count_answers()));
+    }
     const std::vector<Rank> missing(roll_.missing().begin(), roll_.missing().end());
     give_up(
         "this replacement for rank {} waited {:g} s for {}, which could still take messages from "

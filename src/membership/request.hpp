@@ -20,6 +20,9 @@ enum class Request : std::uint8_t {
   inquire,       ///< The answer gives the `Backing` of the sender's job.
   withdraw,      ///< The processes in the report have given up their `join`, and never pledged.
   excuse,        ///< The operator states that they are dead, and got no further than the log.
+  /// The answer has a `Standing` for each process whose end the keeper has witnessed, and for each
+  /// that it has heard within so many milliseconds as `session` says.
+  census,
 };
 
 /// The answer to a read, a wait or an inquiry gives the keeper's *following* in `is_retry`: this if

@@ -40,7 +40,41 @@ RollCall::RollCall(const Job& job, const wire::Member& self)
   follow_log();
 }
 
+/// One that was ousted between other views than the rest is known to them, or knows of them.
+std::uint32_t RollCall::find_bound_of_doubt() const {
+  std::uint32_t bound = 0;
+  for (const Ousted& own : job_.unwitnessed()) {
+    const auto is_company = [&](const Ousted& other) {
+      return other.process.rank != self_.rank && other.view == own.view;
+    };
+    if (own.process.rank == self_.rank && std::ranges::any_of(job_.unwitnessed(), is_company))
+      bound = own.process.generation + 1;
+  }
+  return bound;
+}
+
+wire::Letter RollCall::fence_for(Rank rank) const {
+  wire::Letter fence = make_fence(self_, rank, job_.size(), vacancies_);
+  fence.greeting.session = bound_of_doubt_;
+  return fence;
+}
+
+wire::Majority RollCall::count_answers() const {
+  return count_side(job_, [this](const wire::Member& process) -> Stance {
+    const Holder& holder = holders_[process.rank];
+    if (holder.life != process.life) return {Stance::Kind::apart};
+    if (holder.has_closed) return {Stance::Kind::ended};
+    return {holder.has_joined ? Stance::Kind::with_us : Stance::Kind::joining};
+  });
+}
+
+bool RollCall::is_complete() const {
+  return missing_.empty() &&
+         (bound_of_doubt_ == 0 || !has_found_job() || count_answers().is_reached());
+}
+
 void RollCall::follow_log() {
+  bound_of_doubt_ = find_bound_of_doubt();
   // A process that had closed sends nothing more, so its replacement is no cause to ask all again.
   const bool have_more_ended =
       std::exchange(forced_endings_, job_.forced_endings()) != job_.forced_endings();
@@ -71,7 +105,7 @@ Clock::duration RollCall::longest_pause() const {
 
 std::vector<wire::Member> RollCall::next_calls(Clock::time_point now, std::size_t most) {
   // A missing rank may close meanwhile, which only those that have answered already can tell.
-  if (!missing_.empty() && now >= next_question_) {
+  if (!is_complete() && now >= next_question_) {
     next_question_ = now + longest_pause();
     for (Rank step = 0; step < job_.size(); ++step) {
       informant_ = (informant_ + 1) % job_.size();
@@ -83,6 +117,7 @@ std::vector<wire::Member> RollCall::next_calls(Clock::time_point now, std::size_
   while (!due_.empty() && due_.begin()->first <= now && calls.size() < most) {
     const Rank rank = due_.extract(due_.begin()).value().second;
     if (job_.is_held(rank) && !holders_[rank].has_closed) calls.push_back(job_.roster()[rank]);
+    holders_[rank].asked_bound = bound_of_doubt_;
   }
   return calls;
 }
@@ -154,6 +189,13 @@ void RollCall::take_answer(Rank rank, const wire::Letter& answer) {
   // A rank reads the vacancies only after it has answered, so it may take a second call.
   if (knows_of(vacancies_, standings)) missing_.erase(rank);
   holders_[rank].problem = holders_[rank].is_running ? "" : "it is still joining";
+  // An answer to an earlier fence is about no lease.
+  if (bound_of_doubt_ == 0 || !holders_[rank].is_running ||
+      (greeting.target_life == 0 && holders_[rank].asked_bound >= bound_of_doubt_))
+    return;
+  missing_.insert(rank);
+  holders_[rank].problem =
+      "processes have gone on ending, and those behind a cut need time to stop";
 }
 
 void RollCall::note_closed(const wire::Member& member) {

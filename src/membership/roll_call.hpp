@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "bootstrap/rpc/connection.hpp"
-#include "membership/job.hpp"
+#include "membership/electorate.hpp"
 
 namespace landfall::membership {
 
@@ -19,6 +19,10 @@ wire::Letter make_fence(const wire::Member& sender, Rank target, Rank job_size,
 ///
 /// A silent process may be stopped just before it completes a receive from the old one, and a
 /// refusal may be a firewall's. So only one that has closed, or that the log has ended, is excused.
+///
+/// The old process may be behind a cut with others that the log has ended. Then an answer counts
+/// only once their leases have run out, and a majority must answer. tests/model/lease.pml checks
+/// that.
 class RollCall {
  public:
   /// `job` names `self` or the vacancy behind it, and must outlive this object.
@@ -29,9 +33,7 @@ class RollCall {
 
   /// The processes to call now, each with `fence_for`. Every call must end in `take`.
   std::vector<wire::Member> next_calls(Clock::time_point now, std::size_t most = SIZE_MAX);
-  [[nodiscard]] wire::Letter fence_for(Rank rank) const {
-    return make_fence(self_, rank, job_.size(), vacancies_);
-  }
+  [[nodiscard]] wire::Letter fence_for(Rank rank) const;
   /// Each call gets others, so one that works is found sooner or later.
   std::vector<wire::Member> relays_to(const wire::Member& called);
   void take(const wire::Member& called, const bootstrap::Outcome& outcome, Clock::time_point now);
@@ -40,6 +42,9 @@ class RollCall {
 
   /// The ranks that have yet to acknowledge.
   [[nodiscard]] const std::set<Rank>& missing() const { return missing_; }
+  /// Whether none is missing, and those that have answered are enough.
+  [[nodiscard]] bool is_complete() const;
+  [[nodiscard]] wire::Majority count_answers() const;
   [[nodiscard]] std::string explain(Rank rank) const;
   /// Whether a process that has been through `join` has answered, and still holds its rank.
   /// Without that, nothing of the job may be left to join.
@@ -66,10 +71,12 @@ class RollCall {
     bool is_scheduled = false;  ///< A call to it is in `due_`, or under way.
     Clock::duration pause{};    ///< Before the next call.
     unsigned calls = 0;
+    std::uint32_t asked_bound = 0;  ///< The `bound_of_doubt_` in its last fence.
     std::string problem{};
   };
 
   void take_answer(Rank rank, const wire::Letter& answer);
+  [[nodiscard]] std::uint32_t find_bound_of_doubt() const;
   void note_closed(const wire::Member& member);
   void schedule(Rank rank, Clock::time_point at);
   [[nodiscard]] Clock::duration longest_pause() const;
@@ -86,6 +93,8 @@ class RollCall {
   Rank informant_;
   Rank last_relay_ = 0;
   bool is_outdated_ = false;
+  /// This rank's processes before that generation may still have company.
+  std::uint32_t bound_of_doubt_ = 0;
   std::optional<wire::Letter> witness_;
   std::uint64_t revoked_channels_ = 0;
 };

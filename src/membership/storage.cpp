@@ -135,6 +135,11 @@ class RemoteStorage final : public Storage {
     return {answer.greeting.session, answer.enclosed<wire::Member>()};
   }
 
+  std::vector<wire::Standing> census(const wire::Run& run, Clock::duration lately) override {
+    return line_.ask(Request::census, lately / 1ms, {}, find_relays_(), run)
+        .enclosed<wire::Standing>();
+  }
+
   [[nodiscard]] wire::Endpoint keeper() const override { return line_.answered_at(); }
 
  private:
@@ -202,6 +207,10 @@ class GuardedFolder final : public Storage {
 
   Backing backing(const wire::Run& run) override {
     return keeper_ ? keeper_->backing(run) : Backing{};
+  }
+
+  std::vector<wire::Standing> census(const wire::Run& run, Clock::duration lately) override {
+    return names_a_keeper() ? reach_keeper_()->census(run, lately) : std::vector<wire::Standing>();
   }
 
  private:

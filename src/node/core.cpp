@@ -109,12 +109,14 @@ protocol::Config config_for(const Options& options, std::span<const wire::Member
 }
 
 net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership membership,
-                                  const ViewAgent& views) {
+                                  ViewAgent& views) {
   const bool is_packed = is_host_packed(membership.roster, membership.rank);
   protocol::Config config = config_for(options, membership.roster, is_packed);
   config.rank = membership.rank;
   config.secret = membership.secret;
   config.on_abort = exit_for_abort;
+  config.needs_a_majority = membership::has_log(options) && options.size > 1;
+  config.ask_keeper = [&views] { views.ask_for_lease(); };
   config.revoked_before_joining =
       membership.revoked_channels & ~protocol::Revocations::are_all_flooded;
   return {.config = std::move(config),

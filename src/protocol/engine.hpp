@@ -9,6 +9,7 @@
 #include "protocol/messaging/copies.hpp"
 #include "protocol/messaging/messaging.hpp"
 #include "protocol/session/connector.hpp"
+#include "protocol/session/endings.hpp"
 #include "protocol/session/links.hpp"
 #include "protocol/session/sessions.hpp"
 #include "protocol/session/signs.hpp"
@@ -100,6 +101,9 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
     connector_.handle_call_back(peer, dial, std::move(socket));
   }
   void handle_findings(const FailureDetector::Findings& findings) override;
+  void ask_keeper() override {
+    if (!sessions_.end_cause()) config_.ask_keeper();
+  }
   void handle_crash(const wire::Member& member, const std::string& why) override;
   void handle_session_ended(const wire::Member& member, std::uint64_t session,
                             const std::string& why) override;
@@ -180,7 +184,9 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   Signs signs_{context_};
   // The parts only keep these references while they are made, so some may be to later ones.
   Links links_{context_, sessions_, connector_, messaging_, signs_};
-  Sessions sessions_{context_, links_, connector_, messaging_, watchlist_, views_, signs_};
+  Endings endings_{context_, shared_};
+  Sessions sessions_{context_,   links_, connector_, messaging_,
+                     watchlist_, views_, signs_,     endings_};
   Connector connector_{config_, clock_, host_, shared_, size(), sessions_};
   Watchlist watchlist_{size(), clock_.wall()};
   SessionBridge session_bridge_{links_, sessions_};

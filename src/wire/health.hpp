@@ -17,6 +17,7 @@ struct Heartbeat {
   Rank first_rank = 0;
   std::uint32_t wants_reply = 0;
   std::uint64_t shortest_timeout_ns = 0;  ///< The least `peer_timeout` that it has heard of.
+  std::uint64_t longest_timeout_ns = 0;   ///< And the greatest.
 };
 
 /// The age of the newest proof that a rank was running, and in the top bit whether it has begun to
@@ -68,7 +69,7 @@ struct Arrivals {
 
 static_assert(Packed<Arrivals> && sizeof(Arrivals) == 24);
 static_assert(Packed<TileTrouble> && sizeof(TileTrouble) == 8);
-static_assert(Packed<Heartbeat> && sizeof(Heartbeat) == 40);
+static_assert(Packed<Heartbeat> && sizeof(Heartbeat) == 48);
 static_assert(Packed<Notice> && sizeof(Notice) == 40);
 
 }  // namespace landfall::wire

@@ -84,7 +84,8 @@ class Keepers : public testing::Test {
   /// Every call that the keeper makes in between is refused.
   bool insist(Desk& desk, const Entry& entry) {
     if (offer(desk, entry)) return true;
-    for (const wire::Member& doubted : desk.doubts(now)) desk.note_call(doubted, false, now);
+    for (const wire::Member& doubted : desk.doubts(now))
+      desk.note_call(doubted, CallResult::gone_from_its_address, now);
     return offer(desk, entry);
   }
 
@@ -204,8 +205,8 @@ TEST_F(Keepers, CountNoPledgeFromBeforeTheWordThatARankIsDead) {
   run(first, {1});
   Desk& second = start_keeper();
   run(second, {0, 2});
-  run(first, {0, 1});
-  ASSERT_EQ(next_view(first, {0}), 2U);
+  ASSERT_EQ(next_view(first, {0, 1}), 2U);
+  ASSERT_EQ(next_view(first, {0}), 3U);
 
   declare_dead(second, {process(1)});
   EXPECT_EQ(next_view(second, {2}), 1U);
@@ -356,22 +357,23 @@ TEST_F(Keepers, FillNoVacancyUnlessTheyHearAnAnchor) {
 }
 
 TEST_F(Keepers, LetAReplacementGoOnAloneOnceAnAnchorHasItsEntry) {
-  Desk& first = start_job(3);
-  replace(first, 2);
-  run(first, {2});
-  EXPECT_EQ(backed_changes(first), 0U);
+  Desk& first = start_job(2);
+  replace(first, 1);
   run(first, {1});
+  EXPECT_EQ(backed_changes(first), 0U);
+  run(first, {0});
   EXPECT_EQ(backed_changes(first), 1U);
-  EXPECT_EQ(next_view(first, {2}), 2U);
-  EXPECT_EQ(next_view(start_keeper(), {0, 1}), 1U);
+  EXPECT_EQ(next_view(first, {1}), 2U);
+  EXPECT_EQ(next_view(start_keeper(), {0}), 1U);
 }
 
 TEST_F(Keepers, InheritNothingFromReplacementsThatNoAnchorKnows) {
   Desk& first = start_job(3);
-  ASSERT_EQ(next_view(first, {0}), 2U);
+  ASSERT_EQ(next_view(first, {0, 1}), 2U);
+  ASSERT_EQ(next_view(first, {0}), 3U);
   for (const Rank rank : {1, 2}) replace(first, rank);
   run(first, {1, 2});
-  ASSERT_EQ(next_view(start_keeper(), {0}), 3U);
+  ASSERT_EQ(next_view(start_keeper(), {0}), 4U);
   see_end_of(first);
   EXPECT_EQ(next_view(start_keeper(), {1, 2}), 0U);
 }
@@ -412,7 +414,7 @@ TEST_F(Keepers, TrustALogWithoutViewsOnlyOnceEveryRankCouldHaveObjected) {
   for (const Rank rank : all) {
     now += 10s;
     EXPECT_FALSE(offer(second, {Kind::retire, {process(2)}}));
-    second.note_call(process(rank), true, now);
+    second.note_call(process(rank), CallResult::running, now);
     EXPECT_FALSE(offer(second, {Kind::retire, {process(2)}}));
   }
   now += 5s;
@@ -468,7 +470,8 @@ TEST_F(Keepers, MakeDoWithHalfOfTheWitnessesIfTheRestAreRestartedAndGone) {
   Desk& second = start_keeper();
   run(second, {0});
   EXPECT_FALSE(offer(second, {Kind::replace, {process(1, 1)}}));
-  for (const wire::Member& doubted : second.doubts(now)) second.note_call(doubted, false, now);
+  for (const wire::Member& doubted : second.doubts(now))
+    second.note_call(doubted, CallResult::gone_from_its_address, now);
   EXPECT_TRUE(offer(second, {Kind::replace, {process(1, 1)}}));
 }
 
@@ -542,7 +545,8 @@ TEST_F(Keepers, RetireNobodyWhoAnswersThemOnTheWordOfOneRank) {
   for (int step = 0; step < 40; ++step) {
     // For 10 s they only answer calls, and for 10 s more they only pledge.
     run(first, step < 20 ? Ranks{0} : all, 500ms);
-    for (const wire::Member& doubted : first.doubts(now)) first.note_call(doubted, true, now);
+    for (const wire::Member& doubted : first.doubts(now))
+      first.note_call(doubted, CallResult::running, now);
   }
   EXPECT_THAT(retired_by(first), IsEmpty());
   for (Member& member : members) member.uses_views = true;
@@ -565,13 +569,13 @@ TEST_F(Keepers, ThatAreNewSpareAPausedRankWhichOnlyTheSmallerSideHasLost) {
 
 TEST_F(Keepers, BlameNobodyForLosingReplacementsThatHaveDied) {
   is_launchers = true;
-  Desk& first = start_job(3);
+  Desk& first = start_job(4);
   replace(first, 1);
   replace(first, 2);
-  members[0].unreachable = {1, 2};
-  run(first, {0}, 10s);
+  members[0].unreachable = members[3].unreachable = {1, 2};
+  run(first, {0, 3}, 10s);
   EXPECT_THAT(retired_by(first), ElementsAre(1, 2));
-  EXPECT_THAT(first.log().find(process(0).run)->holders(), testing::SizeIs(1));
+  EXPECT_THAT(first.log().find(process(0).run)->holders(), testing::SizeIs(2));
 }
 
 TEST_F(Keepers, SpareTheLastPeerToRegainARankThatWasCutOff) {
@@ -599,13 +603,42 @@ TEST_F(Keepers, ThatWereCutOffGiveAllRanksTimeToGetThroughAgain) {
 
 TEST_F(Keepers, OfALauncherWaitOutAnOutageBeforeTheyGoOnWithTheirOwnHostAlone) {
   is_launchers = true;
-  Desk& first = start_job(3, /*keepers_host=*/0);
-  run(first, {0}, 6s);
-  members[0].unreachable = {1, 2};
-  run(first, {0}, 28s);
+  crowd = 2;
+  Desk& first = start_job(4, /*keepers_host=*/0);
+  run(first, {0, 1}, 6s);
+  members[0].unreachable = members[1].unreachable = {2, 3};
+  run(first, {0, 1}, 28s);
   EXPECT_THAT(retired_by(first), IsEmpty());
-  run(first, {0}, 6s);
-  EXPECT_THAT(retired_by(first), ElementsAre(1, 2));
+  run(first, {0, 1}, 6s);
+  EXPECT_THAT(retired_by(first), ElementsAre(2, 3));
+}
+
+TEST_F(Keepers, OfALauncherRetireNoMajorityHoweverLongItIsSilent) {
+  is_launchers = true;
+  Desk& first = start_job(5);
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(next_view(first, {0, 1}), 1U);
+  EXPECT_THAT(retired_by(first), IsEmpty());
+  EXPECT_EQ(members[0].follower.word().standing, Standing::cut_off);
+  EXPECT_GT(members[0].follower.age_of_majority().value_or(1h), 4min);
+  EXPECT_EQ(next_view(first, all), 2U);
+  EXPECT_LT(members[0].follower.age_of_majority().value_or(1h), 1s);
+}
+
+TEST_F(Keepers, GiveNoLeaseToTheHalfOnTheirOwnHostThatAnotherCanDoWithout) {
+  crowd = 2;
+  Desk& first = start_job(4, /*keepers_host=*/0);
+  run(first, {0, 1}, 20s);
+  EXPECT_GT(members[0].follower.age_of_majority().value_or(1h), 19s);
+  run(first, {2, 3});
+  EXPECT_LT(members[2].follower.age_of_majority().value_or(1h), 1s);
+}
+
+TEST_F(Keepers, GiveNoLeaseForReportsThatWaitedOutTheirOwnPause) {
+  Desk& first = start_job(3);
+  now += 20s;
+  run(first, all, 100ms);
+  call(first, 0);
+  EXPECT_GT(members[0].follower.age_of_majority().value_or(1h), 20s);
 }
 
 TEST_F(Keepers, RetireNobodyForOneHiccupAfterAnother) {

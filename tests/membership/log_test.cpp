@@ -268,12 +268,12 @@ TEST(LogInAFolder, GivesEachOfManyWritersAGenerationOfItsOwn) {
   EXPECT_EQ(*generations.rbegin(), rivals.size());
 }
 
-/// Rank 0 has been replaced.
+/// Rank 0 has crashed, and been replaced.
 class RollCallTest : public testing::Test {
  protected:
   static Job replaced() {
     Job job(founders());
-    job.apply(Kind::replace, process(0, 1));
+    job.follow({Kind::replace, {process(0, 1)}, Entry::witnessed});
     return job;
   }
 
@@ -331,6 +331,32 @@ TEST_F(RollCallTest, AsksAllAgainWhenAnotherProcessHasEndedButNotWhenItsPlaceIsF
   EXPECT_THAT(roll.missing(), ElementsAre(1)) << "only one knew of the retirement";
   enter(Kind::replace, process(3, 1));
   EXPECT_THAT(roll.missing(), ElementsAre(1, 3));
+}
+
+/// Ranks 0 and 3 of four were ousted together, and two of the rest answer.
+TEST(RollCall, ForOneOfASilentPairNeedsAMajorityAtItsEnd) {
+  Job job(founders());
+  job.follow({Kind::retire, {process(0), process(3)}});
+  job.follow({Kind::replace, {process(0, 1)}});
+  RollCall roll(job, process(0, 1));
+  const auto answer = [&](Rank rank, Verdict verdict, std::uint64_t lease_ms) {
+    bootstrap::Outcome outcome{
+        .result = bootstrap::Result::answered,
+        .message = {{.sender = process(rank), .target_life = lease_ms, .verdict = verdict}}};
+    outcome.message.enclose(std::vector<wire::Standing>{{wire::vacancy_after(process(0))},
+                                                        {wire::vacancy_after(process(3))}});
+    roll.take(process(rank), outcome, {});
+  };
+  ASSERT_EQ(roll.next_calls({}).size(), 2U);
+  answer(1, Verdict::accepted, 0);
+  answer(2, Verdict::accepted, 5);
+  EXPECT_THAT(roll.missing(), ElementsAre(2));
+  answer(2, Verdict::left, 0);
+  EXPECT_THAT(roll.missing(), IsEmpty());
+  EXPECT_FALSE(roll.is_complete());
+  job.follow({Kind::retire, {process(3)}, Entry::declared});
+  roll.follow_log();
+  EXPECT_TRUE(roll.is_complete());
 }
 
 TEST_F(RollCallTest, NeverEndsForAGenerationThatAnOldLogHasGivenOutAgain) {

@@ -17,6 +17,7 @@
 #include "launch/shared_copy.hpp"
 #include "launch/system.hpp"
 #include "membership/abort.hpp"
+#include "membership/canvass.hpp"
 #include "membership/keeper.hpp"
 #include "membership/keeper_line.hpp"
 #include "membership/roll_call.hpp"
@@ -161,10 +162,17 @@ class Scribe {
     membership::require_a_witness(rpc_, log_, newest, going);
     LastCopies copies(rpc_, log_, newest);
     if (are_dead) copies.spare(going, are_dead);
-    const auto check = [&](const membership::Roster& rest) {
-      if (!are_dead) copies.spare(rest, are_dead);
-    };
     if (are_dead && last_commit.empty()) tell_the_keeper(membership::Request::declare_dead, named);
+    membership::Canvass canvass(rpc_, log_, newest);
+    const auto on_word = [are_dead](const membership::Roster&) {
+      return are_dead ? membership::Entry::declared : membership::Entry::unknown;
+    };
+    const auto on_evidence = [&](const membership::Roster& rest) {
+      if (are_dead) return on_word(rest);
+      copies.spare(rest, are_dead);
+      return canvass.permit(rest);
+    };
+    if (!are_dead) canvass.ask(going);
     // A keeper that has just started may be about to hear from the ranks.
     const Clock::time_point end =
         Clock::now() + membership::idle_report_period(newest.size()) + patience;
@@ -172,7 +180,7 @@ class Scribe {
       log_.refresh();
       const bool is_vouched_for = last_commit == last_commit_of(newest);
       if (is_vouched_for) tell_the_keeper(membership::Request::excuse, named);
-      if ((is_vouched_for || last_commit.empty()) && try_to_retire(going, check) &&
+      if ((is_vouched_for || last_commit.empty()) && try_to_retire(going, on_evidence) &&
           (!are_dead || awaited_founders(newest, listed).empty()))
         break;
       if (Clock::now() < end) continue;
@@ -180,7 +188,8 @@ class Scribe {
                                name_the_unheard(log_.storage(), newest.run()));
     }
     // A keeper may refuse for an earlier stage whose ranks have all gone, so that is no failure.
-    for (const membership::Roster& processes : by_stage) try_to_retire(processes);
+    for (const membership::Roster& processes : by_stage) try_to_retire(processes, on_word);
+    if (are_dead) enter_deaths(newest, ranks);
     for (const Rank rank : are_dead ? ranks : std::vector<Rank>{})
       membership::leave_to_spares(job_, newest, rank);
     tell_the_ranks(newest);
@@ -249,9 +258,15 @@ class Scribe {
     return;  // If the job needs its keeper, the entry fails and says so.
   }
 
-  bool try_to_retire(const membership::Roster& processes,
-                     const std::function<void(const membership::Roster&)>& check = {}) try {
-    log_.end({membership::Entry::Kind::retire, processes}, check);
+  /// The log may have ended them earlier, and count them as a side that may be running.
+  void enter_deaths(const membership::Job& job, const std::vector<Rank>& ranks) try {
+    log_.declare_dead(job, ranks);
+  } catch (const membership::EntryRefused&) {
+    return;  // A keeper that is not sure has the word, and counts without them once it is.
+  }
+
+  bool try_to_retire(const membership::Roster& processes, const membership::Log::Judge& judge) try {
+    log_.end({membership::Entry::Kind::retire, processes}, judge);
     return true;
   } catch (const membership::EntryRefused&) {
     return false;

@@ -71,6 +71,11 @@ bool EndWatch::is_stopped(Rank rank) const {
          ranks_.last_pulse_of(rank).ends_with('T');
 }
 
+bool EndWatch::is_silent(Rank rank) const {
+  const auto watch = watches_.find(rank);
+  return watch != watches_.end() && watch->second.silence.length() > keeper::longest_silence() / 2;
+}
+
 void EndWatch::look_at(Rank rank, Watch& watch) {
   std::vector<Seams::Level> levels;
   bool is_stuck = false;

@@ -38,6 +38,8 @@ class EndWatch {
   Clock::time_point look_after(const std::set<Rank>& live);
   /// Whether the rank's host has lately said that a signal has stopped it.
   [[nodiscard]] bool is_stopped(Rank rank) const;
+  /// Whether its host is well on the way to being lost.
+  [[nodiscard]] bool is_silent(Rank rank) const;
 
  private:
   struct Question {

@@ -21,9 +21,9 @@ bool has_lost_its_folder(const Options& launch) {
   return !owner.empty() && owner != launch.job_id;
 }
 
-auto ending(Kind kind, std::span<const Rank> ranks) {
-  return [kind, own = std::vector(ranks.begin(), ranks.end())](membership::Log& log) {
-    log.end_ranks(kind, own);
+auto ending(Kind kind, std::span<const Rank> ranks, membership::Entry::Deaths deaths = {}) {
+  return [=, own = std::vector(ranks.begin(), ranks.end())](membership::Log& log) {
+    log.end_ranks(kind, own, deaths);
   };
 }
 
@@ -97,9 +97,9 @@ bool LaunchLog::use_log(const Step& step) try {
   return false;
 }
 
-void LaunchLog::retire(std::span<const Rank> ranks) {
+void LaunchLog::retire(std::span<const Rank> ranks, membership::Entry::Deaths deaths) {
   lacked_room_ = false;
-  if (!ranks.empty()) use_log(ending(Kind::retire, ranks));
+  if (!ranks.empty()) use_log(ending(Kind::retire, ranks, deaths));
   for (const Rank rank : ranks) {
     if (is_retired_by_others(rank)) last_retirements_[rank] = {job(), job()->changed_at(rank)};
   }

@@ -36,7 +36,8 @@ class LaunchLog {
   [[nodiscard]] const std::string& address() const { return address_; }
 
   /// For ranks whose processes have failed, or whose hosts are lost. Call it before a restart.
-  void retire(std::span<const Rank> ranks);
+  void retire(std::span<const Rank> ranks,
+              membership::Entry::Deaths deaths = membership::Entry::witnessed);
   /// For ranks that have exited with 0.
   void finish(std::span<const Rank> ranks);
   /// For a retired rank that will not be started again, so that no view waits for that.

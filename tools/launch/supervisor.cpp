@@ -12,6 +12,7 @@
 #include "launch/job_status.hpp"
 #include "launch/signal_queue.hpp"
 #include "launch/surveyor.hpp"
+#include "membership/electorate.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -326,18 +327,56 @@ class Supervisor {
            std::ranges::none_of(ended, ends_the_job) && std::ranges::any_of(live_, runs);
   }
 
+  /// A lost host's ranks may still run, and may be the larger side of a cut.
+  [[nodiscard]] bool leaves_a_majority(const std::vector<Rank>& lost,
+                                       const std::vector<Rank>& ended) {
+    using Kind = membership::Stance::Kind;
+    const membership::Job* const job = log_->job();
+    if (lost.empty() || job == nullptr || job->is_done()) return true;
+    const wire::Majority count = count_side(*job, [&](const wire::Member& process) {
+      const Rank rank = process.rank;
+      if (!job->holds(process) || std::ranges::count(lost, rank) > 0)
+        return membership::Stance{Kind::apart};
+      if (!live_.contains(rank) || std::ranges::count(ended, rank) > 0)
+        return membership::Stance{Kind::ended};
+      return membership::Stance{end_watch_ && end_watch_->is_silent(rank) ? Kind::apart
+                                                                          : Kind::with_us};
+    });
+    if (count.is_reached()) return true;
+    if (recovery_.is_on() && !std::exchange(lacks_a_majority_, true)) {
+      say(
+          fmt::format("only {} of {} ranks are still heard, and only a majority goes on; start a "
+                      "new run, which resumes from the checkpoint folder if there is one",
+                      count.heard(), count.counted()));
+    }
+    return false;
+  }
+
   /// Ranks that end together get one entry, so that their replacements need only one roll call.
   void enter_in_log(const std::vector<Ending>& ended) {
     std::vector<Rank> finished;
     std::vector<Rank> failed;
-    for (const Ending& end : ended) (end.exit.ok() ? finished : failed).push_back(end.rank);
-    log_->retire(failed);
+    std::vector<Rank> lost;
+    std::vector<Rank> all;
+    for (const Ending& end : ended) {
+      all.push_back(end.rank);
+      (end.exit.ok()                   ? finished
+       : end.cause == Cause::host_lost ? lost
+                                       : failed)
+          .push_back(end.rank);
+    }
+    if (!leaves_a_majority(lost, all)) lost.clear();
+    const auto retire = [&] {
+      log_->retire(failed);
+      if (!lost.empty()) log_->retire(lost, membership::Entry::unknown);
+    };
+    retire();
     if (must_wait_for_room(ended))
       say("the job folder is full or takes no writes; the recovery waits for it");
     while (must_wait_for_room(ended)) {
       std::this_thread::sleep_for(log_period);
       see_to_deadlines();
-      log_->retire(failed);
+      retire();
     }
     // Only a replacement, or a view after a failure, has to know of these.
     if (recovery_.is_on()) log_->finish(finished);
@@ -396,7 +435,7 @@ class Supervisor {
       leave_out(end.rank);
       return Remedy::left_out;
     }
-    if (is_beyond_remedy(end, history())) return Remedy::none;
+    if (is_beyond_remedy(end, history()) || lacks_a_majority_) return Remedy::none;
     // Until the job has started, the others look for every rank where the hosts file has it.
     if (job == nullptr) return restart(end) ? Remedy::restarted : Remedy::none;
     if (is_over) return go_on_without(end) ? Remedy::left_out : Remedy::none;
@@ -507,6 +546,7 @@ class Supervisor {
   std::optional<Clock::time_point> deadline_;
   Clock::time_point next_look_for_stops_;
   Clock::duration stopped_for_{};
+  bool lacks_a_majority_ = false;
   int interrupted_by_ = 0;
   unsigned failures_ = 0;
   int exit_code_ = 0;

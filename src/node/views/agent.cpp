@@ -34,6 +34,16 @@ void ViewAgent::pledge(const std::optional<wire::Endpoint>& keeper) try {
   return;  // The first request tries again, and has a callback to tell.
 }
 
+void ViewAgent::ask_for_lease() try {
+  const std::scoped_lock lock(mutex_);
+  if (is_stopped_) return;
+  if (!thread_.joinable()) start_thread();
+  wants_a_lease_ = true;
+  ring();
+} catch (const std::system_error&) {
+  return;  // The engine asks again.
+}
+
 void ViewAgent::note_pledge() {
   const std::scoped_lock lock(mutex_);
   if (!std::exchange(has_tried_to_pledge_, true)) changed_.notify_all();

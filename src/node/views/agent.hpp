@@ -35,6 +35,8 @@ class ViewAgent {
   /// Begins to report, so that the keeper and this process can each see the other end. It waits a
   /// moment for the first answers. A replacement calls `keeper` first.
   void pledge(const std::optional<wire::Endpoint>& keeper);
+  /// Has a report made soon, whose answer may renew this process's lease.
+  void ask_for_lease();
   void ask_for_view(Function<void(NextView)> callback);
   void commit(std::uint64_t view, Commit commit, Callback callback);
   /// Fails what is pending, and all later requests, with `closed`.
@@ -92,6 +94,7 @@ class ViewAgent {
   std::optional<wire::Endpoint> first_keeper_;
   bool has_tried_to_pledge_ = false;
   bool is_woken_ = false;
+  bool wants_a_lease_ = false;
   os::Descriptor bell_;  ///< Readable while `is_woken_`, for a thread that also waits for a socket.
   std::atomic<bool> is_stopped_ = false;
   std::once_flag joined_;

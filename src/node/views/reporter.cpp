@@ -5,6 +5,7 @@
 #include "node/core.hpp"
 #include "node/keeper_relays.hpp"
 #include "node/views/view_state.hpp"
+#include "os/elapsed_clock.hpp"
 
 namespace landfall::detail {
 namespace {
@@ -20,6 +21,10 @@ constexpr Clock::duration time_for_the_last_call = 2s;
 constexpr Clock::duration time_to_retire = 1800ms;
 /// For a rank that waits on its hotline. The keeper counts only those that it still hears.
 constexpr Clock::duration sign_of_life_period = 250ms;
+
+constexpr std::string_view keeper_is_cut_off =
+    "the job's keeper hears too few of the ranks, and only a majority goes on. If that is a cut, "
+    "ask again once it has healed. ";
 
 /// What the engine has made of a report.
 struct Stock {
@@ -72,6 +77,8 @@ void ViewAgent::Reporter::run() {
       changed_at = Clock::now();
       next_call = std::min(next_call, answered_at_ + (has_hotline() ? 0s : pause));
     }
+    if (std::exchange(wants_a_lease_, false))
+      next_call = std::min(next_call, answered_at_ + busy_period);
     if (has_news_ || Clock::now() >= next_call) {
       const auto before = std::pair(changes_, may_regroup_);
       const bool is_behind = send(*(sent = report));
@@ -107,6 +114,7 @@ bool ViewAgent::Reporter::sleep_until(Clock::time_point time) {
     ::eventfd_read(agent_.bell_.get(), &rings);
   if (requests_.empty()) counted_at_ = Clock::now();
   requests_.append(std::exchange(agent_.submitted_, {}));
+  wants_a_lease_ |= std::exchange(agent_.wants_a_lease_, false);
   return !agent_.is_stopped_;
 }
 
@@ -170,6 +178,7 @@ wire::Letter ViewAgent::Reporter::call_keeper(wire::Letter call) {
 bool ViewAgent::Reporter::send(const wire::ViewReport& report) {
   is_last_call_ = count_trouble() >= agent_.job.peer_timeout;
   Follower::Answer answer{};
+  const Clock::time_point sent_at = os::ElapsedClock::look_for_gaps();
   try {
     wire::ViewReport timed = report;
     if (line_) timed.call_ms = static_cast<std::uint32_t>(line_->call_time() / 1ms);
@@ -193,9 +202,17 @@ bool ViewAgent::Reporter::send(const wire::ViewReport& report) {
     trouble_ = {};
     counted_at_ = Clock::now();
   } else {
-    note_trouble(membership::EntryRefused().what());
+    note_trouble(standing == Standing::cut_off
+                     ? std::string(keeper_is_cut_off) + membership::advice_on_missing_ranks
+                     : membership::EntryRefused().what());
   }
   follow_log();
+  if (const auto age = follower_.age_of_majority()) {
+    core_.command([since = sent_at - *age](Engine& engine) {
+      engine.host().tell_health(
+          [since](protocol::Health& health) { health.note_keepers_word(since); }, false);
+    });
+  }
   give_up_commits(report);
   return false;
 }

@@ -53,6 +53,7 @@ class ViewAgent::Reporter {
   bool may_regroup_ = false;
   bool uses_views_ = false;
   bool is_view_over_ = false;
+  bool wants_a_lease_ = false;
   bool has_news_ = false;  ///< On the hotline, since the last report.
   Clock::duration trouble_{};
   bool is_last_call_ = false;

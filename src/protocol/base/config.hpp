@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "protocol/base/host.hpp"
@@ -72,6 +73,10 @@ struct Config {
   unsigned watched_each_way = 4;
   std::uint32_t max_revoked_channels = 1 << 22;
   void (*on_abort)(int status) = [](int) {};
+  /// Whether the job's log can replace or retire ranks. Then this process needs a `Lease`.
+  bool needs_a_majority = false;
+  /// Called by the engine, again and again, while it hears too few ranks to go on without a keeper.
+  std::function<void()> ask_keeper = [] {};
   /// In a replacement: how many channels the job had revoked when it joined.
   std::uint64_t revoked_before_joining = 0;
   /// Only so many of the latest revocations keep their reasons.

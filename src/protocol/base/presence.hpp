@@ -22,6 +22,12 @@ class Presence {
     safe_until_ = at + safe_age;
   }
 
+  void set_end_of_lease(Time end) { leased_until_.store(end, std::memory_order_relaxed); }
+  /// If not, the job may have replaced this process. See `Lease`.
+  [[nodiscard]] bool has_a_lease(Time now) const {
+    return now < leased_until_.load(std::memory_order_relaxed);
+  }
+
   /// Ask this before `absences`, so that an absence which ends in between is not missed.
   [[nodiscard]] bool is_absent(Time now) const { return now >= safe_until_.load(); }
   /// How many have ended.
@@ -30,6 +36,7 @@ class Presence {
  private:
   Time proof_{};
   std::atomic<Time> safe_until_{};
+  std::atomic<Time> leased_until_{never};
   std::atomic<std::uint32_t> absences_{0};
 };
 

@@ -19,6 +19,8 @@ struct SharedState {
   std::vector<std::atomic<bool>> has_health_link;
   /// What this host's own link adds to every round trip, as far as heartbeats show.
   std::atomic<Duration> round_trip{};
+  /// The longest `peer_timeout` in the job, as far as heartbeats show.
+  std::atomic<Duration> longest_timeout{};
   /// When the Engine's turn began, or `never` between turns. A process counts as running only up to
   /// then, so one whose control thread is stuck for good is lost, and its peers do not hang.
   std::atomic<Time> turn_began{never};

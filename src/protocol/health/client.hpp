@@ -31,6 +31,8 @@ class HealthClient {
 
   // This node's own evidence.
   virtual void handle_findings(const FailureDetector::Findings& findings) = 0;
+  /// It hears too few ranks to renew its `Lease` without one.
+  virtual void ask_keeper() = 0;
   virtual void handle_crash(const wire::Member& member, const std::string& why) = 0;
   /// The notice that `Health::end_session` was asked for is on its way.
   virtual void handle_session_ended(const wire::Member& member, std::uint64_t session,

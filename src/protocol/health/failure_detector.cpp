@@ -42,6 +42,7 @@ void FailureDetector::set_awaited(Rank rank, Epoch epoch, Time since) {
 void FailureDetector::note_running(Rank rank, Time at, Duration doubt) {
   Peer& peer = peer_at(rank);
   peer.spoke_at = std::max(peer.spoke_at, clock_.to_awake(at));
+  peer.proved_at = std::max(peer.proved_at, at);
   take_proof(peer, at, doubt);
 }
 
@@ -88,7 +89,9 @@ void FailureDetector::note_progress(Rank rank, Time at, bool shows_both_ways) {
   // A stopped peer's kernel still sends what was queued. A call shows that, so one goes first.
   const bool was_asked =
       clock_.to_awake(at) - peer.spoke_at > config_.suspect_after() + 3 * config_.pace();
-  if (shows_both_ways && was_asked) take_proof(peer, at - steady);
+  if (!shows_both_ways || !was_asked) return;
+  peer.proved_at = std::max(peer.proved_at, at - steady);
+  take_proof(peer, at - steady);
 }
 
 /// The end of a cut or a pause brings a few slow answers too, but not a steady run of them.
@@ -135,7 +138,7 @@ void FailureDetector::ask_about_all(std::uint64_t round) {
   asked_at_ = clock_.awake();
 }
 
-FailureDetector::Findings FailureDetector::poll() {
+FailureDetector::Findings FailureDetector::poll(Time leased_since) {
   // There is time to spare for less, and a busy peer adds that much too.
   const Duration grace = round_trip_ > 10 * config_.tick() ? round_trip_ : Duration::zero();
   Findings findings;
@@ -161,7 +164,22 @@ FailureDetector::Findings FailureDetector::poll() {
     return rank == config_.rank || clock_.awake() - silence_of(rank) > asked_at_;
   };
   if (std::erase_if(unproven_.ranks, has_run) > 0) findings.unproven = unproven_;
+  // A little later, so that the silent peers get their own verdicts first.
+  const Time limit = clock_.awake() - grace - config_.lose_after();
+  if (leased_since <= limit - 5 * config_.pace()) lose_the_awaited(findings, limit);
   return findings;
+}
+
+/// A session that nothing waits for can do no harm, and is kept in case the job is heard again.
+void FailureDetector::lose_the_awaited(Findings& findings, Time awaited_by) {
+  for (Rank rank = 0; rank < peers_.size(); ++rank) {
+    if (!is_awaited(rank) || peers_[rank].awaited_since > awaited_by) continue;
+    findings.losses.push_back(
+        {rank, std::exchange(peers_[rank].epoch, not_awaited),
+         fmt::format("rank {} hears no majority of the job, so the rest may have replaced it. If "
+                     "they are dead, say so with `landfall retire --dead`",
+                     config_.rank)});
+  }
 }
 
 std::string FailureDetector::case_against(const Peer& peer) const {

@@ -69,8 +69,9 @@ class FailureDetector {
 
   /// Until the next call, the findings say who has not run since now. A round of 0 ends that.
   void ask_about_all(std::uint64_t round);
-  /// What has changed since the last call. Each wait gets one verdict at most.
-  Findings poll();
+  /// What has changed since the last call. Each wait gets one verdict at most. No proof counts as
+  /// much newer than `leased_since`, which is on the awake clock.
+  Findings poll(Time leased_since = never);
   /// In rising order. As of the last `poll`, no other rank was worth asking.
   [[nodiscard]] std::span<const Rank> doubtful() const { return doubtful_; }
 
@@ -85,6 +86,8 @@ class FailureDetector {
   [[nodiscard]] Duration silence_of(Rank rank) const {
     return clock_.awake() - std::max(peers_[rank].running_at, proofs_.of(rank));
   }
+  /// The newest that did not come by heartbeat, on the host's clock.
+  [[nodiscard]] Time direct_proof_of(Rank rank) const { return peers_[rank].proved_at; }
   /// Suspicion fails nothing. It only makes the peer worth asking directly.
   [[nodiscard]] bool is_suspected(Rank rank) const {
     return silence_of(rank) >= config_.suspect_after();
@@ -116,6 +119,7 @@ class FailureDetector {
     // On the host's clock.
     Duration flowed_for{};  ///< Not counting the gaps in the flow.
     Time moved_at{};
+    Time proved_at{};
     Time broken_at = never;
     Epoch epoch = not_awaited;
     std::uint8_t refusals = 0;
@@ -127,6 +131,7 @@ class FailureDetector {
   /// Brings it up to date with `proofs_`.
   Peer& peer_at(Rank rank);
   void take_proof(Peer& peer, Time at, Duration doubt = {});
+  void lose_the_awaited(Findings& findings, Time awaited_by);
   [[nodiscard]] std::string case_against(const Peer& peer) const;
 
   const Config& config_;

@@ -62,7 +62,8 @@ class Gossip {
         revocations_(revocations),
         listener_(listener),
         proofs_(roster.size()),
-        shortest_timeout_(peer_timeout) {}
+        shortest_timeout_(peer_timeout),
+        longest_timeout_(peer_timeout) {}
 
   /// The roster or the revocations have changed.
   void note_news() { ++version_; }
@@ -80,6 +81,7 @@ class Gossip {
 
   /// Among all ranks, as far as heartbeats have told.
   [[nodiscard]] Duration shortest_timeout() const { return shortest_timeout_; }
+  [[nodiscard]] Duration longest_timeout() const { return longest_timeout_; }
   /// When `rank` was last running, by the heartbeats.
   [[nodiscard]] Time proof_of(Rank rank) const { return proofs_.of(rank); }
   [[nodiscard]] const Proofs& proofs() const { return proofs_; }
@@ -102,6 +104,7 @@ class Gossip {
   Listener& listener_;
   Proofs proofs_;  ///< Only those that came by heartbeat, since others bring no news.
   Duration shortest_timeout_;
+  Duration longest_timeout_;
   std::uint64_t version_ = 1;
   Time running_until_ = never;
 };

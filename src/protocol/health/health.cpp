@@ -14,6 +14,7 @@ Health::Health(Config config, HealthHost& host, SharedState& shared,
       // Ranks start together. If they also beat together, each hop would take a whole period.
       next_tick_(clock_.awake() + config_.pace() * host.random_nonce().front() / 256) {
   shared_.presence.begin(clock_.wall());
+  if (config_.needs_a_majority) shared_.presence.set_end_of_lease(lease_.ends_at());
 }
 
 // The turn.
@@ -60,12 +61,9 @@ void Health::handle_tick() {
   if (is_replaced_) return;
   detector_.note_heartbeats(gossip_.proofs());
   shared_.round_trip = detector_.round_trip();
+  shared_.longest_timeout = gossip_.longest_timeout();
   router_.handle_tick();
-  if (auto findings = detector_.poll(); !findings.empty()) {
-    host_.tell_engine([findings = std::move(findings)](HealthClient& engine) {
-      engine.handle_findings(findings);
-    });
-  }
+  judge_peers();
   if (clock_.awake() >= next_notices_) {
     next_notices_ = clock_.awake() + 7 * config_.pace() / 2;
     notices_.repeat([this](auto& notice, auto why) { overlay_.route(notice, why); });
@@ -93,6 +91,22 @@ void Health::handle_tick() {
     return wire::load<std::uint64_t>(
         std::as_bytes(std::span<const std::uint8_t>(host_.random_nonce())));
   });
+}
+
+void Health::judge_peers() {
+  if (config_.needs_a_majority) {
+    if (lease_.renew([this](Rank rank) { return newest_proof_of(rank); }))
+      host_.tell_engine(std::mem_fn(&HealthClient::ask_keeper));
+    shared_.presence.set_end_of_lease(lease_.ends_at());
+  }
+  auto findings = detector_.poll(config_.needs_a_majority ? lease_.held_since() : never);
+  if (findings.empty()) return;
+  host_.tell_engine(
+      [findings = std::move(findings)](HealthClient& engine) { engine.handle_findings(findings); });
+}
+
+Time Health::newest_proof_of(Rank rank) const {
+  return std::max({began_at_, gossip_.proof_of(rank), detector_.direct_proof_of(rank)});
 }
 
 Time Health::deadline() const {

@@ -6,6 +6,7 @@
 
 #include "protocol/base/handshakes.hpp"
 #include "protocol/health/client.hpp"
+#include "protocol/health/lease.hpp"
 #include "protocol/health/loss_notices.hpp"
 #include "protocol/health/overlay.hpp"
 #include "protocol/routes/router.hpp"
@@ -68,6 +69,9 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   /// This rank pulls tiles from the peer, so its other addresses are worth a trial.
   void note_tiles(Rank peer) { router_.note_tiles(peer); }
   void note_keeper(const wire::Endpoint& endpoint) { router_.note_keeper(endpoint); }
+  /// The keeper says that most of the job has answered it since then.
+  void note_keepers_word(Time answered_since) { lease_.note_keepers_word(answered_since); }
+  void note_newcomer(const wire::Member& member, Time at) { lease_.note_newcomer(member, at); }
   void set_awaited(std::span<const Interest> changes);
   void note_sign(const Sign& sign);
   void ask_about_all(std::uint64_t round) { detector_.ask_about_all(round); }
@@ -131,6 +135,8 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   void handle_corruption(Rank rank) override;
 
   void handle_tick();
+  void judge_peers();
+  [[nodiscard]] Time newest_proof_of(Rank rank) const;
   void pass_on_revocations();
   void pass_on_questions();
   void watch_listener();
@@ -162,6 +168,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   std::shared_ptr<void> revocation_notices_ =
       std::make_shared<char>();  ///< Each holds a reference.
   FailureDetector detector_{config_, clock_, roster_.size()};
+  Lease lease_{config_, clock_, roster_};
   Topology topology_{config_, clock_, roster_, detector_};
   Gossip gossip_{roster_, revocations_, *this, config_.peer_timeout};
   LossNotices notices_{roster_, detector_};
@@ -187,6 +194,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   Time engine_ticked_at_ = clock_.wall();
   Duration engine_silence_{};  ///< Counted in ticks, which a pause of the whole process stops too.
   Time engine_late_at_{};  ///< Heartbeats up to then may have carried an old proof of this process.
+  const Time began_at_ = clock_.wall();
   Time next_tick_;
   Time next_news_{};
   Time next_notices_{};

@@ -172,8 +172,10 @@ void Health::handle_dial_failed(const wire::Greeting& mine, const DialFailure& f
   if (failure.kind == DialFailure::Kind::refused && roster_.is_current(rank, mine.target_life)) {
     // On this host, the kernel can say whether it was a firewall that refused.
     const wire::Endpoint& endpoint = roster_[rank].endpoint;
-    note_refused(rank, failure.why,
-                 endpoint.address == roster_.self().endpoint.address && host_.is_vacant(endpoint));
+    const bool is_certain =
+        endpoint.address == roster_.self().endpoint.address && host_.is_vacant(endpoint);
+    if (is_certain) lease_.note_crash(roster_[rank], newest_proof_of(rank));
+    note_refused(rank, failure.why, is_certain);
   }
 }
 

@@ -161,10 +161,13 @@ void Deliveries::advance(SourceBucket& bucket) {
 
 void Deliveries::settle() {
   if (!to_settle_.empty()) {
-    const auto ready_at = context_.host.clocks().application;
+    const auto [ready_at, now] = context_.host.clocks();
+    const bool has_a_lease = context_.presence.has_a_lease(now);
     while (!to_settle_.empty() && settles_left_ > 0) {
       Inflow& from = to_settle_.front();
-      const bool may_succeed = from.due.empty() || revocations_.are_caught_up();
+      const bool may_succeed =
+          from.due.empty() ||
+          (revocations_.are_caught_up() && (has_a_lease || from.rank == context_.config.rank));
       const std::uint64_t stop_at =
           settles_left_ - std::min<std::uint64_t>(settles_left_, Backlog::steps_in_a_row);
       while (may_succeed && !from.due.empty() && settles_left_ > stop_at) settle(from.due.front());

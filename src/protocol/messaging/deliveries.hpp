@@ -43,7 +43,8 @@ class Deliveries {
   /// Its buffer holds all that it ever will.
   void handle_filled(Operation& receive);
 
-  /// The only place where a receive succeeds. A replacement first catches up on revocations.
+  /// The only place where a receive succeeds. A replacement first catches up on revocations, and a
+  /// process whose `Lease` has run out first hears the job again.
   void settle();
   /// Gives `settle` time for this turn's share of its backlog.
   void take_turn() { settles_left_ += backlog_.steps_per_turn(); }

@@ -10,6 +10,7 @@
 
 namespace landfall::protocol {
 
+class Endings;
 class Links;
 class Messaging;
 class Signs;
@@ -26,7 +27,7 @@ class Watchlist;
 class Sessions final : public Connector::Client {
  public:
   Sessions(const NodeContext& context, Links& links, Connector& connector, Messaging& messaging,
-           Watchlist& watchlist, Views& views, Signs& signs);
+           Watchlist& watchlist, Views& views, Signs& signs, Endings& endings);
   /// Once the engine is whole: marks the ranks that are vacant from the start as lost.
   void start();
 
@@ -139,6 +140,7 @@ class Sessions final : public Connector::Client {
   Watchlist& watchlist_;
   Views& views_;
   Signs& signs_;
+  Endings& endings_;
   TileTroubles tile_troubles_;
   PeerRepairs peer_repairs_{context_.config};
   std::shared_ptr<const PeerEventHandler> handler_;

@@ -6,6 +6,7 @@
 #include "protocol/health/health.hpp"
 #include "protocol/messaging/messaging.hpp"
 #include "protocol/session/connector.hpp"
+#include "protocol/session/endings.hpp"
 #include "protocol/session/links.hpp"
 #include "protocol/session/sessions.hpp"
 #include "protocol/session/signs.hpp"
@@ -20,7 +21,8 @@ using wire::Verdict;
 constexpr const char* is_retired = "its process has ended or is being replaced, says the job's log";
 
 Sessions::Sessions(const NodeContext& context, Links& links, Connector& connector,
-                   Messaging& messaging, Watchlist& watchlist, Views& views, Signs& signs)
+                   Messaging& messaging, Watchlist& watchlist, Views& views, Signs& signs,
+                   Endings& endings)
     : context_(context),
       links_(links),
       connector_(connector),
@@ -28,6 +30,7 @@ Sessions::Sessions(const NodeContext& context, Links& links, Connector& connecto
       watchlist_(watchlist),
       views_(views),
       signs_(signs),
+      endings_(endings),
       tile_troubles_(context.config) {}
 
 void Sessions::start() {
@@ -88,6 +91,7 @@ wire::Letter Sessions::answer(const wire::Greeting& greeting) {
   context_.ledger.deliver(context_.host);
   if (answer.verdict == Verdict::wrong_peer) return {answer};
   answer.session = messaging_.revocations().count();
+  answer.target_life = endings_.rest_of_leases(greeting.sender.rank, greeting.session) / 1ms;
   answer.is_retry = views_.has_met_a_keeper() ? 1 : 0;
   wire::Letter letter{answer};
   letter.enclose(standings());
@@ -166,6 +170,10 @@ Verdict Sessions::judge_fence(const wire::Greeting& greeting) {
   learn(wire::vacancy_behind(sender));
   if (sender.supersedes(newest_process_of(context_.peer(sender.rank))))
     joiners_[sender.rank] = sender;
+  if (!sender.is_vacancy()) {
+    context_.tell_health(
+        [sender, at = context_.wall_time()](Health& health) { health.note_newcomer(sender, at); });
+  }
   if (request == wire::FenceRequest::introduction) learn(sender);
   if (request == wire::FenceRequest::call_back) {
     for (const wire::Endpoint& at : wire::endpoints_of(sender, context_.self().member))
@@ -379,6 +387,9 @@ bool Sessions::learn(const wire::Member& member) {
     be_replaced();
     return true;
   }
+  // The first process of a rank that this node knew to be vacant ends nobody.
+  if (!peer.member.is_vacancy() || wire::vacancy_behind(member).supersedes(peer.member))
+    endings_.note_end(peer.member);
   member.is_vacancy() ? vacate(peer, member) : replace(peer, member);
   context_.tell_health([=](Health& health) { health.learn(member); });
   return true;

@@ -6,6 +6,7 @@
 #include "protocol/health/health.hpp"
 #include "protocol/messaging/messaging.hpp"
 #include "protocol/session/connector.hpp"
+#include "protocol/session/endings.hpp"
 #include "protocol/session/links.hpp"
 #include "protocol/session/sessions.hpp"
 #include "protocol/session/views.hpp"
@@ -321,6 +322,7 @@ void Sessions::handle_leave(Peer& peer, const wire::Frame& frame) {
 }
 
 void Sessions::handle_departure(Peer& peer) {
+  endings_.note_departure();
   peer.has_left = true;
   links_.recall(peer);
   // Its last confirmations may be on their way, and then its own `leave` or its silence decides.

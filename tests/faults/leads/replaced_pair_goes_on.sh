@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# B4 (the brief's fourth promise). Ranks 3 and 4 are behind a cut, and are both replaced. 12 s after the replacements have
+# B4 (the brief's fourth promise). Ranks 3 and 4 are behind a cut, and are both replaced. As soon as the replacements have
 # joined, the old rank 3 sends to the old rank 4. Neither end may report success. CONTROL=1: the cut heals first.
-# Known issue: s after both were replaced, the old rank .*s send gave .*ok.*and the
 source "$(dirname "$0")/lib.sh"
 build ../keeper/rank
 scenario <<'END'
@@ -21,9 +20,9 @@ joined = [rank.result("joined", 40) for rank in new]
 need(all_ok(joined), f"the replacements did not join: {joined}")
 if CONTROL:
     partition()
-sleep(12)
+    sleep(12)
 sent, received = exchange()
 if "ok" in (sent, received) or "pending" in (sent, received):
-    bug(f"12 s after both were replaced, the old rank 3's send gave '{sent[:40]}' and the old rank 4's receive '{received[:40]}'")
+    bug(f"after both were replaced, the old rank 3's send gave '{sent[:40]}' and the old rank 4's receive '{received[:40]}'")
 holds(f"the send gave '{sent[:40]}' and the receive '{received[:40]}'")
 END

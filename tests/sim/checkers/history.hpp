@@ -166,7 +166,8 @@ struct Wait {
 struct History {
   Rank size = 0;
   std::size_t max_revoked_channels = 0;  ///< The revocation that reaches it revokes them all.
-  bool has_relays = false;               ///< Ranks have enough sockets to carry a detour.
+  bool needs_a_majority = false;
+  bool has_relays = false;  ///< Ranks have enough sockets to carry a detour.
   /// Only completions show progress, and on a very slow link one message outlasts any deadline.
   bool shows_progress = true;
   std::deque<Life> lives;  ///< The first process of each rank, in order, and then replacements.

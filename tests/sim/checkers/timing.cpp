@@ -143,11 +143,24 @@ Moment session_start(const Life& life, Rank rank, Moment at) {
   return start;
 }
 
+/// Whether it has long been kept from half of the ranks that have not closed.
+bool lacks_a_majority(const History& history, const FaultIndex& faults, const Life& life,
+                      Moment at) {
+  int lead = 1;
+  for (Rank rank = 0; rank < history.size; ++rank) {
+    const Life& peer = history.peer_of(life, rank, at);
+    if (rank == life.rank || peer.closing < at) continue;
+    lead += peer.crashed < at || was_long_disturbed(faults, life, peer, at.time) ? -1 : 1;
+  }
+  return lead <= 0;
+}
+
 bool may_lose(const History& history, const FaultIndex& faults, const Reach& reach,
               const Life& life, const Life& peer, Moment at) {
   if (peer.crashed < at || history.is_superseded(peer, at) || history.is_superseded(life, at)) {
     return true;
   }
+  if (history.needs_a_majority && lacks_a_majority(history, faults, life, at)) return true;
   // A survivor that hears no events will never readmit a replacement.
   if (!peer.has_handler && life.generation > peer.roster[life.rank]) return true;
   // The news that it left in good order can be lost with whoever carried it.

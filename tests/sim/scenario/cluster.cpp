@@ -34,6 +34,7 @@ Cluster::Cluster(World& world, Rank size, protocol::Config config, Habits habits
   world_.max_events = std::max<std::uint64_t>(world_.max_events, 4000ULL * size * size);
   stage_.history.max_revoked_channels = config_.max_revoked_channels;
   stage_.history.shows_progress = world.physics.bytes_per_second >= 100'000;
+  stage_.history.needs_a_majority = config_.needs_a_majority;
   stage_.history.has_relays = config_.max_relayed_sockets > 0;
   for (Rank rank = 0; rank < size; ++rank) {
     Life& life = add_life(rank);
@@ -229,6 +230,12 @@ void Cluster::fail_card(Rank rank, unsigned network, Duration duration) {
   });
 }
 
+/// Without leases, a replacement has nothing to wait for.
+membership::Entry::Deaths Cluster::deaths_of(const Life& life) const {
+  const bool may_have_a_lease = config_.needs_a_majority && !life.crashed && !life.closed;
+  return may_have_a_lease ? membership::Entry::unknown : membership::Entry::witnessed;
+}
+
 void Cluster::restart(Rank rank) {
   if (!joining_.insert(rank).second) return;
   const Life& old = latest(rank).life();
@@ -246,7 +253,7 @@ void Cluster::restart(Rank rank) {
   stage_.network.listen(station, successor.endpoint);
 
   ++disturbances_;
-  job_.apply(membership::Entry::Kind::replace, successor);
+  job_.follow({membership::Entry::Kind::replace, {successor}, deaths_of(old)});
   Life* const life = &add_life(rank);
   const auto on_end = [=, this, &station](bool has_joined) {
     world_.trace("{} {}", station.name, has_joined ? "has joined" : "gives up joining");
@@ -267,7 +274,8 @@ void Cluster::log_ended_processes() {
   for (const Life& life : stage_.history.lives) {
     const wire::Member member = job_.roster()[life.rank];
     if (member.generation != life.generation) continue;
-    if (life.closed || life.crashed) job_.apply(life.closed ? Kind::finish : Kind::retire, member);
+    if (life.closed || life.crashed)
+      job_.follow({life.closed ? Kind::finish : Kind::retire, {member}, deaths_of(life)});
   }
 }
 

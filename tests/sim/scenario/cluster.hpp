@@ -59,6 +59,7 @@ class Cluster {
   void withhold_core(Application& application, const Fault& starved);
   void note_healing();
   void log_ended_processes();
+  [[nodiscard]] membership::Entry::Deaths deaths_of(const Life& life) const;
   Life& add_life(Rank rank);
   void start(Life& life, Station& station);
 

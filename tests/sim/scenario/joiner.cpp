@@ -34,7 +34,7 @@ void Joiner::take_turn() {
     if (has_ended) take(*call);
     call = has_ended ? calls_.erase(call) : std::next(call);
   }
-  if (roll_.missing().empty()) return finish(roll_.has_found_job());
+  if (roll_.is_complete()) return finish(roll_.has_found_job());
   for (const wire::Member& member : roll_.next_calls(now)) {
     calls_.push_back({member, roll_.relays_to(member), now, now + bootstrap::attempt_delay});
     dial(calls_.back(), member);

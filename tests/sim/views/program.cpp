@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "protocol/base/view_channels.hpp"
+#include "protocol/health/health.hpp"
 
 namespace landfall::sim {
 namespace {
@@ -33,11 +34,16 @@ Program::Program(Stage& stage, Station& station, const protocol::Config& config,
       longest_task_(longest_task),
       self_(job.roster()[config.rank]),
       size_(job.size()),
-      process_(stage.network, station, config, job.roster()),
+      process_(stage.network, station, asking_this(config), job.roster()),
       follower_(self_, membership::decode(job.transcript().bytes_from(0, SIZE_MAX), "")) {
   process_.post([](Engine& engine) { engine.views().start([] {}); });
   later(0s, [this] { take_stock(); });
   later(0s, [this] { chat(); });
+}
+
+protocol::Config Program::asking_this(protocol::Config config) {
+  config.ask_keeper = [this] { next_call_ = {}; };
+  return config;
 }
 
 void Program::later(Duration delay, Function<void()> action) {
@@ -93,16 +99,22 @@ void Program::call_keeper(const wire::ViewReport& report) {
   const wire::Letter call = follower_.call_with(report);
   const wire::Letter answer = keeper_.desk->answer(call.greeting, now);
   if (world_.random.one_in(keeper_.loss_odds)) return later(look_period, [this] { take_stock(); });
-  later(world_.random.spread(100us, 20ms), [this, call, answer] {
+  later(world_.random.spread(100us, 20ms), [this, call, answer, now] {
     if (!world_.random.one_in(keeper_.loss_odds) && world_.now() >= keeper_.paused_until)
       keeper_.desk->take(call, world_.now());
-    take_answer(answer);
+    take_answer(answer, now);
     later(look_period, [this] { take_stock(); });
   });
 }
 
-void Program::take_answer(const wire::Letter& answer) {
+void Program::take_answer(const wire::Letter& answer, Time asked_at) {
   if (follower_.take(answer) >= membership::Follower::Answer::behind) return;
+  if (const auto age = follower_.age_of_majority()) {
+    process_.post([since = asked_at - *age](Engine& engine) {
+      engine.host().tell_health(
+          [since](protocol::Health& health) { health.note_keepers_word(since); }, false);
+    });
+  }
   process_.post([places = follower_.job().places(), ended = follower_.ended_view(),
                  round = follower_.word().round](Engine& engine) {
     engine.views().follow_log(places);
@@ -204,6 +216,7 @@ void Program::receive(std::uint64_t view, const Sources& from, Tag tag, Function
                       then = std::move(then)](const Completion& done) mutable {
     if (!is_running_) return;
     if (done.ok()) witness_.note_message(view_, view, *stamp);
+    if (done.ok() && stamp->sender.life != self_.life) received_at_ = world_.now();
     if (!done.ok() && view != 0)
       world_.trace("{}: {}", process_.station().name, done.error.message);
     then(done.ok());

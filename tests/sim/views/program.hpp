@@ -39,6 +39,8 @@ class Program {
   [[nodiscard]] Time view_began() const { return view_began_; }
   /// When it last finished a round.
   [[nodiscard]] Time progressed_at() const { return progressed_at_; }
+  /// When it last took a message from another process, on any channel.
+  [[nodiscard]] Time received_at() const { return received_at_; }
 
   /// Whether it waits for nothing but a message, in a view that has not ended.
   [[nodiscard]] bool only_receives() const;
@@ -47,9 +49,10 @@ class Program {
  private:
   /// Runs `action` after `delay` and any pause, unless the process has ended by then.
   void later(Duration delay, Function<void()> action);
+  protocol::Config asking_this(protocol::Config config);
   void take_stock();
   void call_keeper(const wire::ViewReport& report);
-  void take_answer(const wire::Letter& answer);
+  void take_answer(const wire::Letter& answer, Time asked_at);
   void begin_round(std::uint64_t round);
   void ask_after_a_task(std::uint64_t failed_view);
   void chat();
@@ -72,6 +75,7 @@ class Program {
   wire::ViewReport reported_;
   Time view_began_{};
   Time progressed_at_{};
+  Time received_at_{};
   Time next_call_{};
   std::optional<wire::Commit> commit_;
   bool is_running_ = true;

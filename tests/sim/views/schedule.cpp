@@ -24,6 +24,7 @@ class ViewJob {
   ViewJob(World& world, Rank size, Duration longest_task)
       : world_(world), random_(world.random), stage_(world, size), longest_task_(longest_task) {
     config_.log_sink = [](LogLevel, std::string_view) {};
+    config_.needs_a_majority = true;
     config_.watched_each_way = random_.pick({2, 4});
     keeper_.desk.emplace(storage_, 1, membership::DeskSettings{random_.pick<Duration>({0s, 1s})});
     keeper_.loss_odds = random_.pick({0, 10});
@@ -38,11 +39,18 @@ class ViewJob {
     world_.run_for(random_.between(1s, 4s));
   }
 
-  /// Some hosts go dark at once. The rest must all be in a new view in time.
+  /// Some hosts go dark at once. The rest must all be in a new view in time, but a minority only
+  /// once the operator has said that they are dead.
   void lose_hosts() {
-    const Time began = world_.now();
+    Time began = world_.now();
     const std::uint64_t before = latest_[0]->view().number;
-    for (const Rank rank : some_ranks()) crash(rank, Station::State::dark);
+    const std::vector<Rank> lost = some_ranks();
+    for (const Rank rank : lost) crash(rank, Station::State::dark);
+    if (2 * lost.size() > size()) {
+      expect_a_standstill(all_but(lost), random_.between(12s, 30s));
+      began = world_.now();
+      declare_the_dead();
+    }
     world_.run_for(time_to_resume);
     for (const Program& program : programs_) {
       if (program.is_running() &&
@@ -61,8 +69,19 @@ class ViewJob {
     expect_no_retirements(inside);
   }
 
-  /// The same, although ranks and the keeper pause for under 5 s at a time, before and after the
-  /// cut.
+  /// The keeper is on the smaller side, so nobody is retired, and all go on when the cut heals.
+  void strand_the_keeper() {
+    const std::vector<Rank> inside = some_ranks((size() - 1) / 2);
+    const Duration apart = random_.between(12s, 40s);
+    partition(inside, apart);
+    cut_off_keeper(all_but(inside), apart);
+    expect_a_standstill(inside, apart);
+    world_.run_for(25s);
+    expect_no_retirements();
+  }
+
+  /// The same as `split`, although ranks and the keeper pause for under 5 s at a time, before and
+  /// after the cut.
   void split_among_pauses() {
     const std::vector<Rank> inside = some_ranks((size() - 1) / 2);
     world_.after(6s, [this, inside] { partition(inside, 50s); });
@@ -154,6 +173,7 @@ class ViewJob {
     for (Duration left = time_to_settle;
          left > 0s && (left > time_to_settle - 16s || !hangs().empty()); left -= 1s) {
       if (left == 20s) end_vain_receives();
+      if (left <= time_to_settle - 16s && !has_a_majority()) declare_the_dead();
       world_.run_for(1s);
     }
     if (const std::string hang = hangs(); must_go_on_ && !hang.empty())
@@ -180,6 +200,63 @@ class ViewJob {
     return {ranks.begin(), ranks.end()};
   }
 
+  [[nodiscard]] std::vector<Rank> all_but(const std::vector<Rank>& ranks) const {
+    std::vector<Rank> rest;
+    for (Rank rank = 0; rank < size(); ++rank) {
+      if (std::ranges::count(ranks, rank) == 0) rest.push_back(rank);
+    }
+    return rest;
+  }
+
+  [[nodiscard]] bool runs(const wire::Member& process) const {
+    const Program& program = *latest_.at(process.rank);
+    return program.self().life == process.life && program.is_running();
+  }
+
+  /// Without the process of the rank `going`, and with all the others that run.
+  bool has_a_majority(Rank going = max_ranks) {
+    using Kind = membership::Stance::Kind;
+    log_.refresh();
+    return count_side(job(),
+                      [&](const wire::Member& process) -> membership::Stance {
+                        if (process.rank == going) return {Kind::apart};
+                        return {runs(process)                     ? Kind::with_us
+                                : calling_.contains(process.life) ? Kind::joining
+                                                                  : Kind::apart};
+                      })
+        .is_reached();
+  }
+
+  /// As `landfall retire --dead` does, for the ranks of which no process is left.
+  void declare_the_dead() {
+    std::vector<Rank> dead;
+    for (Rank rank = 0; rank < size(); ++rank) {
+      const auto is_left = [rank](const Program& each) {
+        return each.self().rank == rank && each.is_running();
+      };
+      if (std::ranges::none_of(programs_, is_left) && !joining_.contains(rank))
+        dead.push_back(rank);
+    }
+    world_.trace("the operator says that {} are dead", fmt::join(dead, " "));
+    log_.end_ranks(Entry::Kind::retire, dead, Entry::declared);
+    log_.declare_dead(job(), dead);
+  }
+
+  /// From now on, the keeper hears only these ranks, which are a minority.
+  void expect_a_standstill(const std::vector<Rank>& minority, Duration duration) {
+    const Time began = world_.now();
+    log_.refresh();
+    const std::uint64_t changes = job().changes();
+    world_.run_for(duration);
+    log_.refresh();
+    if (job().changes() != changes)
+      stage_.verdict.add("only_a_majority", "a keeper that hears a minority has retired ranks");
+    for (const Rank rank : minority) {
+      if (latest_[rank]->received_at() > began + 8s)
+        stage_.verdict.add("only_a_majority", "rank {} has gone on in a minority", rank);
+    }
+  }
+
   Station& listen(const wire::Member& member) {
     stage_.history.lives.push_back({.rank = member.rank, .generation = member.generation});
     Station& station = stage_.network.add_station(
@@ -204,6 +281,7 @@ class ViewJob {
   void keep() {
     if (is_over_) return;
     if (world_.now() >= keeper_.paused_until) keeper_.desk->decide(world_.now());
+    if (world_.now() >= keeper_.paused_until && !calling_.empty()) call_joiners();
     for (const Entry& entry : world_.is_traced() ? storage_->read(traced_) : std::vector<Entry>()) {
       std::vector<Rank> ranks;
       for (const wire::Member& member : entry.members) ranks.push_back(member.rank);
@@ -211,6 +289,14 @@ class ViewJob {
                    static_cast<int>(entry.kind), entry.number, fmt::join(ranks, " "));
     }
     world_.after(keepers_period, [this] { keep(); });
+  }
+
+  /// A running rank's reports do for its answers to the keeper's calls.
+  void call_joiners() {
+    for (const wire::Member& process : keeper_.desk->doubts(world_.now())) {
+      if (calling_.contains(process.life) && world_.now() >= keeper_.cut_until[process.rank])
+        keeper_.desk->note_call(process, membership::CallResult::joining, world_.now());
+    }
   }
 
   void crash(Rank rank, Station::State state) {
@@ -223,7 +309,7 @@ class ViewJob {
     if (random_.one_in(4)) return latest_[rank]->close();
     const bool has_a_parent = random_.one_in(2) && !joining_.contains(rank);
     crash(rank, has_a_parent ? Station::State::gone : Station::State::dark);
-    if (has_a_parent) log_.end_ranks(Entry::Kind::retire, std::array{rank});
+    if (has_a_parent) log_.end_ranks(Entry::Kind::retire, std::array{rank}, Entry::witnessed);
   }
 
   void pause(Rank rank, Duration duration) {
@@ -282,6 +368,8 @@ class ViewJob {
       const wire::Greeting inquiry = make_request(Request::inquire, 0).greeting;
       const wire::Greeting answer = keeper_.desk->answer(inquiry, world_.now()).greeting;
       if (!job().holds(successor)) {
+        if (job().is_held(successor.rank) && !has_a_majority(successor.rank))
+          return void(joining_.erase(successor.rank));
         keeper_.desk->take(make_request(Request::offer, log_.length(), answer.sender.life,
                                         encode(Entry{Entry::Kind::replace, {successor}})),
                            world_.now());
@@ -296,7 +384,9 @@ class ViewJob {
     const Rank rank = successor.rank;
     if (random_.one_in(5)) return void(joining_.erase(rank));
     Station& station = listen(successor);
+    calling_.insert(successor.life);
     const auto on_end = [=, this, &station](bool has_joined) {
+      calling_.erase(successor.life);
       joining_.erase(rank);
       if (has_joined && !is_over_ && job().roster()[rank].life == successor.life)
         return start(rank, station);
@@ -352,6 +442,7 @@ class ViewJob {
   std::map<Rank, Program*> latest_;
   std::deque<Joiner> joiners_;
   std::set<Rank> joining_;
+  std::set<std::uint64_t> calling_;  ///< The lives of those that are in their roll calls.
   std::uint64_t traced_ = 0;
   bool must_go_on_ = true;
   bool is_over_ = false;
@@ -363,15 +454,16 @@ Outcome run_views(World& world) {
   Random& random = world.random;
   world.physics.latency = random.spread(5us, 5ms);
   world.physics.mover_stall_odds = random.pick({0, 3});
-  const unsigned theme = random.below(8);
+  const unsigned theme = random.below(9);
   const Rank size = random.one_in(10) ? random.between(8, 20) : random.between(3, 6);
   ViewJob job(world, size, theme == 0 ? 0s : random.pick<Duration>({0s, 100ms, 5s}));
   if (theme == 0) job.lose_hosts();
   if (theme == 1) job.split();
+  if (theme == 8) job.strand_the_keeper();
   if (theme == 2) job.disturb_mildly();
   if (theme == 2) job.lose_a_host_without_a_keeper();
   if (theme == 3) job.restart_keeper_with_an_old_log();
-  if (theme > 3) job.disturb_wildly();
+  if (theme > 3 && theme < 8) job.disturb_wildly();
   return job.conclude();
 }
 

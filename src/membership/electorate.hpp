@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+
+#include "membership/job.hpp"
+#include "wire/majority.hpp"
+
+namespace landfall::membership {
+
+/// What one who would change a job's holders knows of a process.
+struct Stance {
+  enum class Kind : std::uint8_t {
+    apart,    ///< It is not heard, or is to go.
+    with_us,  ///< It runs, was heard `at` that time, and stays.
+    joining,  ///< It has said that it is still in `join`, so the other side may not know of it.
+    ended,    ///< Its death or its close has been witnessed.
+  };
+
+  Kind kind = Kind::apart;
+  Clock::time_point at{};
+};
+
+/// Counts the ranks for a change of holders, a view, or a keeper's word for a lease.
+///
+/// A process that was ousted while it may have been running counts against this side until the next
+/// view, which shows that all who remain know of that. Otherwise a minority could remove the rest a
+/// few at a time. The log has one writer at a time, so that wins a tie.
+wire::Majority count_side(const Job& job, absl::FunctionRef<Stance(const wire::Member&)> stance_of);
+
+/// For an error: that `count` is no majority, and what to do about it.
+std::string explain_minority(const wire::Majority& count);
+
+}  // namespace landfall::membership
