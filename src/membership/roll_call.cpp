@@ -40,12 +40,14 @@ RollCall::RollCall(const Job& job, const wire::Member& self)
   follow_log();
 }
 
-/// One that was ousted between other views than the rest is known to them, or knows of them.
+/// Of two that were ousted between different views, one rejects the other. And one whose
+/// replacement has been through `join` has stopped already.
 std::uint32_t RollCall::find_bound_of_doubt() const {
   std::uint32_t bound = 0;
   for (const Ousted& own : job_.unwitnessed()) {
     const auto is_company = [&](const Ousted& other) {
-      return other.process.rank != self_.rank && other.view == own.view;
+      const Rank rank = other.process.rank;
+      return rank != self_.rank && other.view == own.view && !holders_[rank].has_joined;
     };
     if (own.process.rank == self_.rank && std::ranges::any_of(job_.unwitnessed(), is_company))
       bound = own.process.generation + 1;
@@ -74,7 +76,6 @@ bool RollCall::is_complete() const {
 }
 
 void RollCall::follow_log() {
-  bound_of_doubt_ = find_bound_of_doubt();
   // A process that had closed sends nothing more, so its replacement is no cause to ask all again.
   const bool have_more_ended =
       std::exchange(forced_endings_, job_.forced_endings()) != job_.forced_endings();
@@ -92,6 +93,7 @@ void RollCall::follow_log() {
       schedule(rank, Clock::time_point::min() + Clock::duration(distance));
     }
   }
+  bound_of_doubt_ = find_bound_of_doubt();
 }
 
 void RollCall::schedule(Rank rank, Clock::time_point at) {
@@ -185,6 +187,7 @@ void RollCall::take_answer(Rank rank, const wire::Letter& answer) {
   }
   holders_[rank].is_running = greeting.verdict == Verdict::accepted;
   holders_[rank].has_joined |= holders_[rank].is_running;
+  if (bound_of_doubt_ > 0) bound_of_doubt_ = find_bound_of_doubt();
   revoked_channels_ = std::max(revoked_channels_, greeting.session);
   // A rank reads the vacancies only after it has answered, so it may take a second call.
   if (knows_of(vacancies_, standings)) missing_.erase(rank);

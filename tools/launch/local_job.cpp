@@ -122,7 +122,7 @@ void LocalJob::stop_keeper() { state_->log.reset(); }
 
 void LocalJob::retire(const std::vector<Rank>& ranks) {
   membership::Log(membership::storage_in_folder(job_dir()))
-      .end_ranks(membership::Entry::Kind::retire, ranks);
+      .end_ranks(membership::Entry::Kind::retire, ranks, membership::Entry::witnessed);
 }
 
 std::optional<Exit> LocalJob::wait(Rank rank, std::chrono::milliseconds timeout) {

@@ -36,7 +36,7 @@ def a_large_allreduce_matches_a_ring(ranks: int, mib: int, link: str) -> str:
 
 @scenario()
 def survivors_outlive_mass_preemption() -> str:
-    """Three quarters of 48 hosts vanish at once, without a reset.
+    """23 of 48 hosts vanish at once, without a reset.
 
     Each survivor has its errors within 10 s, trades with the others with no gap over 1 s, and
     reduces with them. One new host can then join while the rest stay away.
@@ -45,12 +45,12 @@ def survivors_outlive_mass_preemption() -> str:
     job = start_on(switch, "field_mass_preemption")
     until(lambda: job[0].log("ok") or job[0].log("BAD"), 40, 0.1)
     with switch.inside(0):  # The switch has no address, so from there no rank could be told.
-        job.retire(range(13, 48))
-    ip("link set v12 up")
-    job.start(12, 12, ["field_mass_preemption", "replacement"], LANDFALL_JOIN_TIMEOUT=25)
-    until(lambda: not job[12].alive, 70)
+        job.retire(range(26, 48))
+    ip("link set v25 up")
+    job.start(25, 25, ["field_mass_preemption", "replacement"], LANDFALL_JOIN_TIMEOUT=25)
+    until(lambda: not job[25].alive, 70)
     Path("over").touch()
-    return finish(*(job[rank] for rank in range(13)))
+    return finish(*(job[rank] for rank in range(26)))
 
 
 @scenario("slow_link", cause="link")

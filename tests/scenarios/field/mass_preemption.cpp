@@ -1,7 +1,8 @@
-// All but the first 12 of 48 hosts vanish. The survivors time their errors and their traffic.
+// All but the first 25 of 48 hosts vanish. The survivors time their errors and their traffic.
 // Usage: field_mass_preemption [replacement]
 #include <csignal>
 #include <filesystem>
+#include <numeric>
 
 #include "field/support.hpp"
 
@@ -10,7 +11,7 @@ using namespace landfall::scenario;
 
 namespace {
 
-constexpr Rank survivors = 12;
+constexpr Rank survivors = 25;
 constexpr Tag greeting_tag = 9;
 const Bytes block(300'000, 1);
 
@@ -38,10 +39,12 @@ double longest_gap_in_traffic(const Node& node, Bytes& inbox) {
 }
 
 void survive(const Node& node, std::vector<Bytes>& inboxes) {
-  Collectives group(node.channel(2), Sources::of({0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}));
+  std::vector<Rank> members(survivors);
+  std::iota(members.begin(), members.end(), 0);
+  Collectives group(node.channel(2), Sources::of(members));
   if (node.rank() == 0) {
     sleep_for(0.3);
-    on_the_switch("for host in $(seq 12 47); do echo link set v$host down; done | ip -batch -");
+    on_the_switch("for host in $(seq 25 47); do echo link set v$host down; done | ip -batch -");
   }
   await([&](Callback then) { group.barrier(std::move(then)); });
 

@@ -101,7 +101,7 @@ class Job(Generic[Program]):
 
     def retire(self, ranks: Iterable[int]) -> None:
         """Does a launcher's part for ranks that stay down. A replacement would wait for them."""
-        command = self._command(f"retire --ranks {','.join(map(str, ranks))}")
+        command = self._command(f"retire --dead --ranks {','.join(map(str, ranks))}")
         need(command.wait() == 0, "`landfall retire` failed")
 
     def others(self, *ranks: int) -> list[Program]:

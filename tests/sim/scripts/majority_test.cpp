@@ -151,6 +151,9 @@ TEST(Majority, KeepsNoReplacementOfTheDeadOrOfALoneProcessWaiting) {
   script.run_for(1s);
   script.pause(2, 20s);
   EXPECT_LT(time_of([&] { script.replace(2); }), 1s);
+  script.run_for(1s);
+  script.pause(1, 20s);
+  EXPECT_LT(time_of([&] { script.replace(1); }), 1s);
 }
 
 TEST(Majority, WaitsForAPairOnlyOnce) {

@@ -7,13 +7,23 @@
 namespace landfall::chaos {
 namespace {
 
-bool follows_a_fault(const Inquiry& inquiry, const Life& life, const Note& loss) {
-  const std::vector<Span>& spans = inquiry.timeline.disturbances(life, loss.peer);
+/// A fault between the process and the rank `other`, in the session that the loss ends.
+bool follows_a_fault(const Inquiry& inquiry, const Life& life, const Note& loss, Rank other) {
+  const std::vector<Span>& spans = inquiry.timeline.disturbances(life, other);
   return std::ranges::any_of(spans, [&](const Span& span) {
     return loss.at_us + inquiry.clock_error_us >= span.excuses_from_us &&
            time_outside(spans, span.end_us, loss.at_us) <= inquiry.timeline.deadline_us() &&
            readmitted_us(life, loss.peer, span.end_us + inquiry.clock_error_us) >= loss.at_us;
   });
+}
+
+/// Only a majority goes on, so the rest lose each other too.
+bool follows_the_loss_of_a_majority(const Inquiry& inquiry, const Life& life, const Note& loss) {
+  const Rank size = inquiry.history.lives.back().rank + 1;
+  Rank apart = 0;
+  for (Rank other = 0; other < size; ++other)
+    apart += other != life.rank && follows_a_fault(inquiry, life, loss, other) ? 1 : 0;
+  return 2 * apart >= size;
 }
 
 /// Two processes' first losses of each other are of one session, even if one of them only learns
@@ -47,7 +57,9 @@ bool follows_the_peers_loss(const Inquiry& inquiry, const Life& life, const Note
 
 void check_cause(Inquiry& inquiry, const Life& life, const Note& loss) {
   if (loss.at_us >= inquiry.timeline.successor_started_us(life) ||
-      follows_a_fault(inquiry, life, loss) || follows_the_peers_loss(inquiry, life, loss)) {
+      follows_a_fault(inquiry, life, loss, loss.peer) ||
+      follows_the_loss_of_a_majority(inquiry, life, loss) ||
+      follows_the_peers_loss(inquiry, life, loss)) {
     return;
   }
   if (inquiry.was_starved(life.rank, loss.peer, loss.at_us)) {

@@ -26,6 +26,8 @@ ProcessGroup::ProcessGroup(Rank ranks, const Load& load, std::filesystem::path f
 void ProcessGroup::start(Rank rank, Place place) {
   Member& member = members_[rank];
   if (place == Place::other_port) ++member.port;
+  // The new process could not see that death for itself, and would wait for a majority.
+  if (place == Place::other_host && has_ended(member.host)) job_.retire({rank});
   if (place == Place::other_host) member.host = (member.host + members_.size()) % job_.size();
   reap(member.host, second);
   running_[member.host] = {rank, member.incarnations};
