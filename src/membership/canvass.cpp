@@ -38,9 +38,14 @@ Entry::Deaths Canvass::permit(const Roster& going) const {
   if (allows(going)) return Entry::unknown;
   std::vector<Rank> ranks;
   for (const wire::Member& process : going) ranks.push_back(process.rank);
-  throw NoMajority(fmt::format("{} cannot be replaced or retired without proof of death: {}",
-                               bootstrap::name_ranks(ranks),
-                               explain_minority(count_without(going))));
+  std::vector<Rank> silent;
+  for (const wire::Member& holder : job_.holders()) {
+    if (!stances_.contains(holder.life)) silent.push_back(holder.rank);
+  }
+  throw NoMajority(
+      fmt::format("{} cannot be replaced or retired without proof of death: {}{}",
+                  bootstrap::name_ranks(ranks), explain_minority(count_without(going)),
+                  silent.empty() ? "" : ". No answer came from " + bootstrap::name_ranks(silent)));
 }
 
 bool Canvass::has_ended(const wire::Member& process) const {

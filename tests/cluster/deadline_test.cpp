@@ -60,12 +60,14 @@ TEST(HeavyQuietLink, ThatIsCutAmongHundredsOfRanks) {
 using Join = std::function<Node(Options, ReadyQueue&)>;
 
 /// All ranks stop but two, which wait for every other. Nobody is left to pass news between them.
-void stop_all_but_two(Rank stopped, const Join& join, bool posts_afterwards) {
+/// They go on unless the job `has_a_log`.
+void stop_all_but_two(Rank stopped, const Join& join, bool posts_afterwards,
+                      bool has_a_log = false) {
   const Rank ranks = stopped + 2;
   const auto survives = [&](Rank rank) { return rank == 0 || rank == ranks / 2; };
   Scenario job({.ranks = ranks, .patience = 120s});
   job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
-    const Node node = join(options, queue);
+    const Node node = join(has_a_log ? options : without_a_log(job, options), queue);
     if (!survives(node.rank())) job.linger("ready");
     if (posts_afterwards) {
       job.mark("ready");
@@ -79,6 +81,10 @@ void stop_all_but_two(Rank stopped, const Join& join, bool posts_afterwards) {
     }
     job.mark("ready");
     for (const auto& each : doomed) ASSERT_TRUE(job.fails_in_time(each));
+    if (has_a_log) {
+      EXPECT_TRUE(job.fails_in_time(from_other));
+      return job.meet("checked", 2);
+    }
     EXPECT_THAT(send(node, other, tag, pattern(10)).wait(), Succeeded());
     EXPECT_TRUE(from_other.holds(10));
   });
@@ -136,6 +142,11 @@ TEST_P(MassStop, OfMorePeersThanDescriptorsIsNoticedInTime) {
 TEST_P(MassStop, IsNoticedInTimeAtTheLowestLimitThatJoinAccepts) {
   if (!may_run_out_of_descriptors) GTEST_SKIP() << "the sanitizer needs spare descriptors";
   stop_all_but_two(78, join_with_fewest_descriptors, GetParam());
+}
+
+TEST_P(MassStop, StopsTheRestOfAJobWithALogInTimeAtThatLimit) {
+  if (!may_run_out_of_descriptors) GTEST_SKIP() << "the sanitizer needs spare descriptors";
+  stop_all_but_two(78, join_with_fewest_descriptors, GetParam(), /*has_a_log=*/true);
 }
 
 TEST_P(HeavyMassStop, Of450PeersWith128Descriptors) {

@@ -51,7 +51,7 @@ class Fencing : public testing::Test {
         job_.await("fault");
         options.join_timeout = 11s;
         EXPECT_THAT([&] { Node::join(as(sender, options), queue); },
-                    ThrowsMessage<Exception>(HasSubstr("for rank 2,")));
+                    ThrowsMessage<Exception>(HasSubstr("No answer came from ranks 1-2")));
         return job_.mark("enough");
       }
       const Node node = Node::join(as(options.rank, options), queue);
@@ -274,26 +274,26 @@ TEST(Sleeper, InItsFirstJoinEvictsNobodyWhenItWakesBesideItsReplacement) {
 }
 
 TEST(Replacements, OfRanksWhoseHostsDiedTogetherFindEachOtherOnNewOnes) {
-  constexpr Rank ranks = 3;
-  Scenario job({.ranks = 5, .own_networks = true});
+  constexpr Rank ranks = 4;
+  Scenario job({.ranks = 6, .own_networks = true});
   job.start_unjoined([&](Options options, ReadyQueue& queue) {
     const bool is_spare = options.rank >= ranks;
     if (is_spare) job.await("vacant");
-    if (is_spare) options.rank -= 2;
+    if (is_spare) options.rank -= 3;
     options.restarted = is_spare;
     options.size = ranks;
     const Node node = Node::join(options, queue);
     if (!is_spare) job.linger("joined");
     job.meet("replaced", 2);
-    catch_up(node, ranks - node.rank());
+    catch_up(node, 3 - node.rank());
     pass_and_linger(job, "met");
   });
   job.await("joined", ranks);
-  job.cut_both_ways({1, 2}, {0, 3, 4});
+  job.cut_both_ways({1, 2}, {0, 3, 4, 5});
   job.kill({1, 2});
   job.mark("vacant");
   job.await("met", 2);
-  job.kill({0, 3, 4});
+  job.kill({0, 3, 4, 5});
 }
 
 TEST(Replacements, OfAllButOneRankBesideTheirLiveOldProcessesKnowEachOther) {

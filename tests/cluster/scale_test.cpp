@@ -122,7 +122,8 @@ void cut_off_a_quarter(Rank ranks) {
   const Rank quarter = ranks / 4;
   const std::vector<std::size_t> sizes{512 * kib, 4 * kib, 0};
   Scenario job({.ranks = ranks, .own_networks = true});
-  job.start([&](Node& node) {
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    const Node node = Node::join(without_a_log(job, options), queue);
     const bool cut_off = node.rank() < quarter;
     std::vector<Transfer> doomed;
     for (Rank peer = cut_off ? quarter : 0; peer < (cut_off ? ranks : quarter); ++peer) {

@@ -1,5 +1,7 @@
 #include "tests/cluster/traffic.hpp"
 
+#include <fstream>
+
 #include <fmt/format.h>
 #include <sys/stat.h>
 
@@ -71,6 +73,21 @@ testing::AssertionResult has_lost_nobody(const Node& node) {
 Options in_subfolder(Options options, std::size_t number) {
   options.job_dir += fmt::format("/{}", number);
   mkdir(options.job_dir.c_str(), 0700);
+  return options;
+}
+
+Options without_a_log(Scenario& job, Options options) {
+  options.exchange = [&job, rank = options.rank, size = options.size,
+                      stem = options.job_dir + "/given-"](const std::string& mine) {
+    std::ofstream(stem + std::to_string(rank)) << mine;
+    job.meet("given", size);
+    std::vector<std::string> all;
+    for (Rank each = 0; each < size; ++each) {
+      std::ifstream file(stem + std::to_string(each));
+      all.emplace_back(std::istreambuf_iterator<char>(file), std::istreambuf_iterator<char>());
+    }
+    return all;
+  };
   return options;
 }
 

@@ -39,6 +39,9 @@ testing::AssertionResult has_lost_nobody(const Node& node);
 /// Options for one of several jobs that the same processes run.
 Options in_subfolder(Options options, std::size_t number);
 
+/// The ranks meet by an exchange, so none can be replaced, and any that survive go on.
+Options without_a_log(Scenario& job, Options options);
+
 /// From `first` up to, but without, `end`.
 std::vector<Rank> ranks_between(Rank first, Rank end);
 

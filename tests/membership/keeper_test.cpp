@@ -106,6 +106,8 @@ TEST(Retire, IsHeardOnceTheKeeperReachesTheRanksAgain) {
   start_ranks_without_views(job);
   for (const Rank rank : {0, 1, 2}) cut_from_keeper(job, rank);
   EXPECT_THAT([&] { retire_at_keeper(job, 2); },
+              ThrowsMessage<std::exception>(HasSubstr("only a majority goes on")));
+  EXPECT_THAT([&] { retire_at_keeper(job, 2, /*is_dead=*/true); },
               ThrowsMessage<std::exception>(HasSubstr("none of the other ranks")));
   launch::run_command(job.processes().on_switch({"ip", "route", "flush", "type", "blackhole"}));
   job.await("replaced");
@@ -125,7 +127,7 @@ TEST(Retire, OfAllRanksIsHeardByThem) {
 }
 
 TEST(Replacement, IsReportedReadyOnlyOnceItsJoinCanReturn) {
-  Scenario job({.ranks = 3});
+  Scenario job({.ranks = 4});
   job.start([&](Node& node) {
     node.on_peer_event([&](const PeerEvent& event) {
       if (event.kind == PeerEvent::Kind::lost && event.peer == 1) job.mark("lost");
@@ -133,15 +135,15 @@ TEST(Replacement, IsReportedReadyOnlyOnceItsJoinCanReturn) {
     });
     job.linger("joined");
   });
-  job.await("joined", 3);
+  job.await("joined", 4);
   job.stop({1, 2});
   job.processes().set_aside(1);
   job.restart(1);
   job.await("lost");
   EXPECT_FALSE(eventually([&] { return job.count("ready") > 0; }, 1s));
   job.resume(2);
-  job.await("ready", 2);
-  job.kill({0, 1, 2});
+  job.await("ready", 3);
+  job.kill({0, 1, 2, 3});
 }
 
 TEST(Replacement, StartsWithARetiredRankLost) {

@@ -42,11 +42,30 @@ TEST(ViewFaults, ACrashCostsUnderTwoSeconds) {
   job.processes().retire({0});
 }
 
-TEST(ViewFaults, MostOfTheHostsVanishAndTheRestGoOn) {
-  Scenario job({.ranks = 7});
+TEST(ViewFaults, HalfOfTheHostsVanishAndTheRestGoOn) {
+  Scenario job({.ranks = 8});
   start_keeper(job);
   job.start([&](Node& node) {
     const View view = outlive_a_fault(job, node).view;
+    ASSERT_TRUE(view);
+    EXPECT_LT(job.since_fault(), 12s);
+    EXPECT_THAT(members_of(view), ElementsAre(2, 5, 6, 7));
+    EXPECT_EQ(sum_of_ranks(view), 20U);
+  });
+  job.await("working", 8);
+  job.stop({0, 1, 3, 4});
+}
+
+TEST(ViewFaults, MostOfTheHostsVanishAndTheRestGoOnOnceTheyAreSaidToBeDead) {
+  Scenario job({.ranks = 7});
+  start_keeper(job);
+  job.start([&](Node& node) {
+    const Error refusal = outlive_a_fault(job, node).error;
+    EXPECT_EQ(refusal.code, ErrorCode::no_keeper);
+    EXPECT_THAT(refusal.message, HasSubstr("only a majority goes on"));
+    job.mark("refused");
+    job.await("fault", 2);
+    const View view = ask_for_view(node).next().view;
     ASSERT_TRUE(view);
     EXPECT_LT(job.since_fault(), 12s);
     EXPECT_THAT(members_of(view), ElementsAre(2, 5));
@@ -54,6 +73,11 @@ TEST(ViewFaults, MostOfTheHostsVanishAndTheRestGoOn) {
   });
   job.await("working", 7);
   job.stop({0, 1, 3, 4, 6});
+  job.await("refused", 2);
+  job.inject([&] {
+    launch::run_command({landfall_command(), "retire", job.processes().job_dir(), "--dead",
+                         "--ranks", "0,1,3,4,6"});
+  });
 }
 
 TEST(ViewFaults, StatusNeitherAwaitsNorBlamesARetiredRank) {

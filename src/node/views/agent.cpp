@@ -28,7 +28,7 @@ void ViewAgent::start_thread() {
 void ViewAgent::pledge(const std::optional<wire::Endpoint>& keeper) try {
   std::unique_lock lock(mutex_);
   if (self.generation > 0) first_keeper_ = keeper;
-  start_thread();
+  if (!thread_.joinable()) start_thread();
   changed_.wait_for(lock, std::chrono::seconds(1), [this] { return has_tried_to_pledge_; });
 } catch (const std::system_error&) {
   return;  // The first request tries again, and has a callback to tell.

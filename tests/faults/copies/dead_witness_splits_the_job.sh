@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A model-made test of V1 and V11. Rank 2 is cut off and retired, which only rank 1 hears. Rank 0 pledges itself to a keeper on a
+# A model-made test of V1 and V11. Rank 2 is cut off and retired as dead, which only rank 1 hears. Rank 0 pledges itself to a keeper on a
 # copy of the folder from before that. Rank 1 dies, and rank 0 goes on with a keeper on the job's own folder. The copy's is told,
 # truly, that rank 1 is dead and committed nothing. Rank 2 must get no view. CONTROL=1: rank 0 never meets the copy's keeper.
 source "$(dirname "$0")/../keeper/lib.sh"
@@ -12,7 +12,7 @@ need(all_ok(rank.result("joined", 20) for rank in ranks), "the ranks did not joi
 sh("umount -l copy && cp -a job/. copy")
 first, second = job.keeper_hosts
 partition([ranks[0], first])
-need(job.landfall(hosts[1], "retire", "--ranks", "2").returncode == 0, "rank 2 was not retired")
+need(job.landfall(hosts[1], "retire", "--ranks", "2", "--dead").returncode == 0, "rank 2 was not retired")
 job.folder = copy
 job.keeper(first)
 if not CONTROL:

@@ -16,7 +16,7 @@ sh("mkdir backup && cp -a job/. backup")
 partition(ranks)
 if not CONTROL:
     before = sh("ls job/log-*")
-    command = Process("retire", first, ["landfall", "retire", own, "--ranks", "1,2"], {})
+    command = Process("retire", first, ["landfall", "retire", own, "--ranks", "1,2", "--dead"], {})
     need(until(lambda: sh("ls job/log-*") != before, 10), "the keeper did not enter the retirement")
     command.kill()
 keeper.kill()
