@@ -10,7 +10,7 @@ The check and the entry are tied by the log's index, so two commands at once, or
 Silent ranks may only be paused, so taking their last copies needs `--dead`. A rank that answers disproves that word.
 
 **Test.** `leads/retire_takes_the_last_copies`, `leads/retire_takes_the_last_copies_from_the_paused` and
-`leads/retires_race_for_the_last_copies` all fail on 0.5.
+`leads/retires_race_for_the_last_copies` all fail on 0.5. `leads/retire_refuses_needlessly` guards the other side.
 
 **Not taken.**
 

@@ -19,7 +19,8 @@ int main() {
   ThreadPool pool(1);
   const Node node = Node::join(Options::from_environment(), pool);
   const std::vector<char> block(100'000);
-  Checkpoints checkpoints(node);
+  const char* const folder = getenv("SAVES_FOLDER");
+  Checkpoints checkpoints(node, {.folder = folder ? folder : "", .subject = "ledger"});
   View view;
   answer("joined", {});
   for (std::string line; std::getline(std::cin, line);) {
