@@ -331,6 +331,13 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [Under `run --hosts`, a dead rank was not noticed while its ssh lived](bugs/new-unread-output-hides-a-remote-death.md)
 - [Three interfaces whose plain use could give a wrong answer](bugs/unsafe-defaults.md)
 
+## The work for 0.6
+
+- [What a run may save over](what-a-run-may-save-over.md)
+- [Rounds of verdicts](rounds-of-verdicts.md), and [only a majority](only-a-majority.md)
+- [Only the program's code needs a worker](only-the-programs-code-needs-a-worker.md), and [small adapters](small-adapters.md)
+- [Measuring a fat rank](fat-rank.md)
+
 ## The fixes of 0.5
 
 - [One keeper](one-keeper.md) and [a job's status](job-status.md)
