@@ -24,3 +24,7 @@ name made another text, with the same effect. The copies now leave that name out
 **The log stays in format 1.** Every entry has always had a text, which was empty in `found`. An empty one checks nothing.
 
 **Test.** `Meetings/OneProgram.*`, `leftovers/programs_of_one_name_mix` and `leftovers/programs_without_build_ids_mix`.
+
+**Untraced.** `OneProgram.AStrangerDeepInTheTreeEndsEveryJoin`, with a job folder, once ran into its limit of 600 s, on a
+tree with unfinished work and with 16 tests on four cores. The stranger had not appeared in the folder, so the test was
+still asking for the others' status. It did not happen again in 3,500 runs, 300 of them with random delays.
