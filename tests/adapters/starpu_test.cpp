@@ -89,6 +89,17 @@ class StarPu : public TwoRanks {
   std::vector<starpu_data_handle_t> handles_;
 };
 
+TEST_F(StarPu, BlockOnReturnsAfterEarlierCallbacks) {
+  channel.receive(peer, 0, inbox[0], [&](const Completion&) {
+    block_on_success([](Callback done) { node->drain(std::move(done)); });
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    ++intact;
+  });
+  channel.send(peer, 0, outbox[0], {});
+  block_on_success([](Callback done) { node->drain(std::move(done)); });
+  EXPECT_EQ(intact, 1);
+}
+
 TEST_F(StarPu, ManyPendingReceivesReleaseTheirTasks) {
   for (Tag tag = 0; tag < many; ++tag) {
     starpu_data_handle_t in = vector_of(inbox[tag]);

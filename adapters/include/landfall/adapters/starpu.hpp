@@ -7,6 +7,7 @@
 #include <exception>
 #include <memory>
 #include <mutex>
+#include <thread>
 #include <type_traits>
 #include <utility>
 
@@ -133,6 +134,12 @@ class Queue final : public ReadyQueue {
   }
   [[nodiscard]] std::size_t backlog() const noexcept override { return state_->backlog(); }
   [[nodiscard]] unsigned worker_count() const noexcept override { return state_->worker_count(); }
+  [[nodiscard]] bool owes_callbacks_in_order() const noexcept override {
+    return state_->owes_callbacks_in_order();
+  }
+  [[nodiscard]] bool has_worker(std::thread::id id) const noexcept override {
+    return state_->has_worker(id);
+  }
   /// That is the queue's own thread. StarPU's workers are placed by `init`.
   void confine_workers(std::span<const unsigned> cores) override { state_->confine_workers(cores); }
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override { return state_; }
@@ -147,6 +154,12 @@ class Queue final : public ReadyQueue {
     }
     [[nodiscard]] unsigned worker_count() const noexcept override {
       return detail::ready_tasks.workers();
+    }
+    [[nodiscard]] bool owes_callbacks_in_order() const noexcept override {
+      return thread->owes_callbacks_in_order();
+    }
+    [[nodiscard]] bool has_worker(std::thread::id id) const noexcept override {
+      return thread->has_worker(id);
     }
     void confine_workers(std::span<const unsigned> cores) override {
       thread->confine_workers(cores);
