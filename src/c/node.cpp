@@ -1,5 +1,6 @@
 #include "c/boundary.hpp"
 #include "landfall/report.hpp"
+#include "node/inner_posts.hpp"
 
 using namespace landfall;
 using namespace landfall::c;
@@ -41,7 +42,11 @@ landfall_code landfall_drain(const landfall_node* node, landfall_callback callba
 
 landfall_code(landfall_close)(const landfall_node* node) {
   return guarded([&] {
-    if (const Error error = unwrap(node).close()) throw Exception(error.code, error.message);
+    const Error error = unwrap(node).close();
+    if (!error) return;
+    // Without the macro, nothing tells whether the caller looks at the result.
+    detail::log_warning(unwrap(node), "close returns an error: " + error.message);
+    throw Exception(error.code, error.message);
   });
 }
 
@@ -50,7 +55,11 @@ const landfall_node* landfall_close_unheard(const landfall_node* node) {
   return node;
 }
 
-landfall_code landfall_hear_close(const landfall_node* node) { return (landfall_close)(node); }
+landfall_code landfall_hear_close(const landfall_node* node) {
+  return guarded([&] {
+    if (const Error error = unwrap(node).close()) throw Exception(error.code, error.message);
+  });
+}
 
 landfall_code landfall_on_peer_event(const landfall_node* node, landfall_event_handler handler,
                                      void* context) {

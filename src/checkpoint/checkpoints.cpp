@@ -154,10 +154,10 @@ void Checkpoints::restore(const View& view, std::vector<PartId> parts,
         });
   }
   state_->post(
-      [&state = *state_, view, parts = std::move(parts), result]() mutable {
+      [&state = *state_, view, parts = std::move(parts), result] {
         if (!view) throw Exception(ErrorCode::invalid_argument, "the view to restore in is empty");
         state.view_in_use = view;
-        *result = state.protocol.restore(view, std::move(parts));
+        *result = state.protocol.restore(view, parts);
       },
       std::move(then));
 }

@@ -17,6 +17,7 @@ void Parts::begin_view() {
   asked_count_ = 0;
   has_checkpoint_ = false;
   unrestored_ = {};
+  seen_ = {};
 }
 
 void Parts::note_asked(std::span<const PartId> parts) {
@@ -27,16 +28,28 @@ void Parts::note_asked(std::span<const PartId> parts) {
 void Parts::note_restored(Group& group, const Label& last, std::span<const PartId> parts) {
   note_asked(parts);
   // One more, so that the members meet even if nothing has been saved.
-  std::vector<std::uint32_t> is_wanted(last.parts + 1);
-  for (const PartId part : parts) is_wanted[std::min<std::uint64_t>(part, last.parts)] = 1;
+  std::vector<std::uint32_t> seen = seen_;
+  seen.resize(last.parts + 1);
+  for (const PartId part : parts) seen[std::min<std::uint64_t>(part, last.parts)] = contents;
   // The program knows what it has saved itself, unless its parts may have gone with its ranks.
   if (last.nonce == planned_.nonce) saved_ = planned_;
   if (last.nonce == saved_.nonce && group.view().members().size() >= saved_.members)
-    std::ranges::fill(is_wanted, 1);
-  is_wanted = group.reduce(std::move(is_wanted), Reduce::max);
-  std::erase_if(unrestored_, [&](PartId part) { return is_wanted[part] != 0; });
+    std::ranges::replace(seen, nothing, own_save);
+  seen_ = group.reduce(std::move(seen), Reduce::max);
+  seen_.pop_back();
+  std::erase_if(unrestored_, [&](PartId part) { return seen_[part] != nothing; });
   has_checkpoint_ = true;
 }
+
+void Parts::note_unreadable(std::span<const PartId> parts) {
+  for (const PartId part : parts) {
+    if (part >= max_parts) continue;
+    if (part >= seen_.size()) seen_.resize(part + 1);
+    seen_[part] = std::max<std::uint32_t>(seen_[part], failure);
+  }
+}
+
+bool Parts::has_unreadable() const { return std::ranges::count(seen_, failure) > 0; }
 
 void Parts::note_found(const Label& last) {
   if (has_checkpoint_) {
@@ -55,6 +68,7 @@ void Parts::note_saved() {
   saved_ = planned_;
   has_checkpoint_ = true;
   unrestored_ = {};
+  seen_ = {};
 }
 
 Plan Parts::plan(Group& group, const Label& last, std::uint64_t step,

@@ -32,6 +32,8 @@ class Parts {
   void note_asked(std::span<const PartId> parts);
   /// It has also got them, from `last`.
   void note_restored(Group& group, const Label& last, std::span<const PartId> parts);
+  /// It has asked for these in vain. They may be in any order.
+  void note_unreadable(std::span<const PartId> parts);
   /// Only a checkpoint that the view has inherited can hold parts of which the program is unaware.
   void note_found(const Label& last);
   /// The members are about to write this, which a later view may restore.
@@ -39,6 +41,9 @@ class Parts {
   void note_saved();
 
   [[nodiscard]] const std::vector<PartId>& unrestored() const { return unrestored_; }
+  /// Whether a member has asked for a part in vain, and none has got it. After `note_restored`, it
+  /// is the same on all.
+  [[nodiscard]] bool has_unreadable() const;
   /// Throws `invalid_argument` unless the members' blocks make up one checkpoint.
   [[nodiscard]] Plan plan(Group& group, const Label& last, std::uint64_t step,
                           std::vector<SavedBlock> blocks) const;
@@ -50,11 +55,15 @@ class Parts {
     std::size_t members = 0;
   };
 
+  /// What the members have seen of a part in this view. The highest counts.
+  enum Seen : std::uint32_t { nothing, own_save, failure, contents };
+
   Written planned_;
   Written saved_;
   std::uint64_t asked_count_ = 0;
   bool has_checkpoint_ = false;
   std::vector<PartId> unrestored_;
+  std::vector<std::uint32_t> seen_;  ///< For each part.
 };
 
 }  // namespace landfall::checkpoint

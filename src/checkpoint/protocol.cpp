@@ -37,18 +37,22 @@ Protocol::Protocol(const Channel& node, const Waiter& waiter, const CheckpointOp
   if (!options.folder.empty()) folder_.emplace(node, waiter, options, run);
 }
 
-Restored Protocol::restore(const View& view, std::vector<PartId> parts) {
+Restored Protocol::restore(const View& view, const std::vector<PartId>& parts) {
   Restored restored;
   is_last_lost_ = false;
-  restore_failure_ = error_of([&] { restored = try_to_restore(view, std::move(parts)); });
-  throw_if(restore_failure_);
+  const Error error = error_of([&] { restored = try_to_restore(view, parts); });
+  if (error && error.code != ErrorCode::invalid_argument) parts_.note_unreadable(parts);
+  if (error || restored.state != Restored::State::saved || !parts_.has_unreadable())
+    restore_failure_ = error;
+  throw_if(error);
   return restored;
 }
 
 /// A run never saves over what it could not read, nor deletes it.
 void Protocol::require_restored() const {
   if (restore_failure_ && !is_last_lost_) {
-    fail(restore_failure_.code, "nothing is saved or removed until `restore` has succeeded: {}",
+    fail(restore_failure_.code,
+         "nothing is saved or removed until `restore` has succeeded for the same parts: {}",
          restore_failure_.message);
   }
 }

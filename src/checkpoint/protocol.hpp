@@ -24,7 +24,7 @@ class Protocol {
     if (has_served_) handover_->finish();
   }
 
-  Restored restore(const View& view, std::vector<PartId> parts);
+  Restored restore(const View& view, const std::vector<PartId>& parts);
   void save(std::uint64_t step, std::vector<SavedBlock> blocks);
   void finish();
 

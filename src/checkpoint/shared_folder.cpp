@@ -229,7 +229,7 @@ Survey SharedFolder::survey_as_owner(const Group& group, bool may_be_empty) {
   Survey found = survey();
   if (found.newest.number > 0) {
     if (found.newest != base_ && !is_own(found, group)) fail_as_overtaken(found);
-  } else if (!may_be_empty) {
+  } else if (!may_be_empty || !found.has_folder) {
     if (base_.number > 0 || !found.has_start(start_)) fail_as_gone(found, base_);
     if (found.fault != Survey::Fault::none)
       throw Exception(ErrorCode::bad_checkpoint, found.explanation);

@@ -54,8 +54,8 @@ class SharedFolder {
   Survey survey_or_begin(Group& group);
   void require_usable(const Survey& found, const Group& group);
   [[nodiscard]] bool is_own(const Survey& survey, const Group& group) const;
-  /// Throws unless the folder holds this run's newest checkpoint or its start, or holds no
-  /// checkpoint and that `may_be_empty`.
+  /// Throws unless the folder holds this run's newest checkpoint or its start, or is there
+  /// with no checkpoint and that `may_be_empty`.
   Survey survey_as_owner(const Group& group, bool may_be_empty = false);
   [[noreturn]] void fail_as_overtaken(const Survey& survey) const;
   [[noreturn]] void fail_as_taken_in_save() const;

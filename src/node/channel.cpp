@@ -210,9 +210,11 @@ Callback begin_work(const Channel& channel, Callback callback, bool holds_drains
 
 Function<void()> telling_of(const Channel& channel, const Error& failure, Function<void()> job) {
   protocol::Untold untold;
-  if (protocol::is_more_than_an_ended_wait(failure.code, channel.id())) {
+  // An exit need not hear of an ended wait, but a drain must if the callback only forwards it.
+  if (failure.code != ErrorCode::cancelled) {
+    const bool must_be_heard = protocol::is_more_than_an_ended_wait(failure.code, channel.id());
     untold = {Inside::core_of(channel)->loop.unheard_failures(),
-              protocol::make_cause(failure.code, failure.message)};
+              must_be_heard ? protocol::make_cause(failure.code, failure.message) : nullptr};
   }
   const std::thread::id sleeper = job.sleeper();
   return Waking(sleeper,

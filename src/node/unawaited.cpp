@@ -52,7 +52,7 @@ void tell_of_failure(protocol::Untold untold, LeftTo left_to, ChannelId channel,
 void leave_unheard(const Error& failure) {
   Teller* const origin = exchange_origin(nullptr);
   if (origin == nullptr || !origin->untold) return;
-  if (origin->left_to == LeftTo::nobody) origin->left_to = LeftTo::the_end_as_a_send;
+  if (origin->left_to == LeftTo::nobody) origin->left_to = LeftTo::the_end_as_a_receive;
   keep(*origin, failure)();
 }
 

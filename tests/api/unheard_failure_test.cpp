@@ -206,6 +206,25 @@ TEST(UnheardFailure, ThatIsForwardedAtOnceGoesToTheDrainThatWaitsForIt) {
   EXPECT_FALSE(nodes[0].close());
 }
 
+TEST(UnheardFailure, OfAGetThatIsForwardedGoesToOneDrainUnlessItWasCancelled) {
+  Nodes nodes(1);
+  const Store store(nodes[0].channel(1));
+  const Completions forwarded;
+  const auto get = [&] {
+    return store.get(0, 1, [then = forwarding(forwarded)](Completion done, const Pinned&) mutable {
+      then(std::move(done));
+    });
+  };
+  store.cancel(get());
+  EXPECT_THAT(forwarded.next(), FailedWith(ErrorCode::cancelled));
+  EXPECT_THAT(drain(nodes[0]), Succeeded());
+  get();
+  nodes[0].channel(1).revoke("no block will come");
+  EXPECT_THAT(forwarded.next(), FailedWith(ErrorCode::revoked));
+  EXPECT_THAT(drain(nodes[0]), FailedWith(ErrorCode::revoked));
+  EXPECT_THAT(drain(nodes[0]), Succeeded());
+}
+
 TEST(UnheardFailure, IsNoneOfACallbackThatCannotContainAForwardingOne) {
   Nodes nodes(1);
   const auto ignore = [](const Completion&) {};

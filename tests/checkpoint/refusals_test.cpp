@@ -55,6 +55,30 @@ TEST_F(Refusal, AFileThatIsAwayForAWhileCostsNothing) {
   }
 }
 
+TEST_F(Refusal, ARestoreOfOtherPartsExcusesNoneThatCouldNotBeRead) {
+  Job(2, options_).start_and_save(10);
+  Job job(2, options_);
+  const auto restore = [&](Rank reader, const std::vector<PartId>& parts) {
+    std::vector<Error> errors;
+    for (const auto& [rank, restored] : job.on_all<Restored>([&](Rank own, auto then) {
+           job.members.at(own).restore(job.views[own],
+                                       own == reader ? parts : std::vector<PartId>(), then);
+         }))
+      errors.push_back(restored.error);
+    return errors;
+  };
+  EXPECT_THAT(restore(0, {0}), all_succeed());
+  const fs::path path = file("part-1");
+  fs::rename(path, folder_.path() / "away");
+  EXPECT_THAT(restore(1, {0, 1}), all_refuse("part-1"));
+  fs::rename(folder_.path() / "away", path);
+  EXPECT_THAT(restore(1, {2, 3}), all_succeed());
+  EXPECT_THAT(job.save(20), all_refuse("part-1"));
+  EXPECT_THAT(job.finish(), all_refuse("part-1"));
+  EXPECT_THAT(restore(0, {1}), all_succeed());
+  EXPECT_THAT(job.save(20), all_succeed());
+}
+
 TEST_F(Refusal, ADamagedFolderStaysUntilItIsMovedAside) {
   for (const char* name : {"sealed", "part-0"}) {
     SCOPED_TRACE(name);
@@ -205,6 +229,20 @@ TEST_F(Refusal, ATwinThatHasSeenNothingOfTheOtherRunSavesNothingAfterItsFinish) 
     EXPECT_THAT(next.save(5), all_succeed());
     EXPECT_THAT(next.finish(), all_succeed());
   }
+}
+
+TEST_F(Refusal, AFinishThatIsRepeatedTakesNoMissingFolderForAnEmptyOne) {
+  Job job(2, options_);
+  job.start_and_save(10);
+  {
+    const FileHook hook(options_.folder, refusing({"rename"}, EIO));
+    EXPECT_THAT(job.finish(), all_try_again("cannot rename"));
+  }
+  fs::rename(options_.folder, folder_.path() / "away");
+  EXPECT_THAT(job.finish(), all_try_again("is not mounted"));
+  fs::rename(folder_.path() / "away", options_.folder);
+  EXPECT_THAT(job.finish(), all_succeed());
+  EXPECT_EQ(attempts(), 0);
 }
 
 TEST_F(Refusal, AFinishThatIsRepeatedSparesTheNextJobsStart) {

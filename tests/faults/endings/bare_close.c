@@ -11,6 +11,7 @@ int main(int count, char** arguments) {
   if (landfall_send_copy(landfall_node_channel(node), 0, 7, "x", 1, NULL, NULL, NULL)) return 2;
   if (strcmp(arguments[1], "drops") == 0) landfall_close(node);
   if (strcmp(arguments[1], "casts") == 0) (void)landfall_close(node);
+  if (strcmp(arguments[1], "binds") == 0) (landfall_close)(node);  // As from another language.
   if (strcmp(arguments[1], "checks") == 0 && landfall_close(node) != landfall_closed) return 2;
   const landfall_code kept =
       strcmp(arguments[1], "keeps") == 0 ? landfall_close(node) : landfall_closed;

@@ -16,4 +16,6 @@ for compiler in gcc clang 'g++ -x c++' 'clang++ -x c++'; do
     done
   done
 done
+job 30 1 ./bare_close binds
+control || has log 'close returns an error' || bug "a call without the macro loses a send in silence"
 holds "the status is 79 unless the program uses the result"

@@ -6,6 +6,7 @@
 //   all=1                 Every rank restores every part
 //   finish=1              Calls finish at the end
 //   anyway=1              Starts from the beginning if restore fails
+//   singly=1              Restores one part at a time, and goes on without any that fails
 //   empty=S               Step S has no blocks
 //   chdir=DIR             Changes to DIR after step 1
 //   fork=HOW              Forks while a save is pending; the children call `exit` or `_exit`
@@ -94,8 +95,13 @@ int work(const View& view, Checkpoints& checkpoints, PartId count) {
     if (owners[part] == self) own.push_back(part);
     if (owners[part] == self || number("all", 0)) wanted.push_back(part);
   }
-  const auto restored =
-      block_on<Restored>([&](auto then) { checkpoints.restore(view, wanted, std::move(then)); });
+  const auto restore = [&](const std::vector<PartId>& parts) {
+    return block_on<Restored>(
+        [&](auto then) { checkpoints.restore(view, parts, std::move(then)); });
+  };
+  for (; number("singly", 0) && wanted.size() > 1; wanted.erase(wanted.begin()))
+    failed("part " + to_string(wanted.front()), restore({wanted.front()}).error);
+  const Restored restored = restore(wanted);
   if (failed("restore", restored.error)) {
     if (!number("anyway", 0)) return 3;
   } else if (restored.state == Restored::State::finished) {
