@@ -7,7 +7,7 @@
 
 // Under Slurm no process sees every task end, so the tasks leave files in the job folder:
 // `failed-TASK` has a line for each failure, and `ended-LIFE` says that the task of the process
-// with that life has ended for good, as `over-TASK` does by its number, with its exit code.
+// with that life has ended for good, as `over-TASK` does by its number, with its code and node.
 // `succeeded-TASK-LIFE-TASKS` says that it ended with 0, and how many tasks there are.
 // `stopped-TASK` is there while a signal keeps a restarted task stopped, which only its own host
 // can see.
