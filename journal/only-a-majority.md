@@ -26,6 +26,7 @@ needed three corrections. Each is a switch that makes the check fail.
 | `FIRST_SET_ELECTS`, `LAST_SET_ELECTS`, `LAST_SET_SETTLES` | A new keeper cannot know which entry is the newest settled one. Counting either end of its log lets two go on | It needs most of the holders at every point from the last that it knows to be settled |
 | `COUNT_ONCE` | Three of five retire two, and two of the three close before they hear of it. The retired pair is now most of what it knows | The view or the roll call after a change needs the majority again |
 
+With three keepers and two entries the unswitched model has 28.7 million states, and held in one run with hash compaction.
 `TAKER_WINS_TIES` and `TAKER_WITNESSES` confirm the definition's other two rules. `Mandate` still becomes sure in its own
 three ways, which are stricter than a majority and already have the first correction.
 
@@ -49,10 +50,12 @@ as quick as before. The wait counts from the ranks' news and not from the replac
 **A rank does not leave out the crashes that it sees.** That looked free, and is wrong: the dead may have acknowledged the fence
 first. It is kept only for the case in which no living rank is silent, so that the survivors of a job on one host go on.
 
+**Two first choices were wrong.** A folder with no keeper gave a tie to whoever wrote, so that a job of two hosts could replace either.
+But each half may have a copy of the folder, so the lowest rank decides. And the first lease dated from the start of the threads,
+which gave a fresh one to a founder that was stopped inside `join` and replaced. It dates from the call of `join`.
+
 **The spared host stays.** It is what lets a new keeper do without the old one's half, until keepers take over by a majority.
 
 ## What is left
 
-- A folder with no keeper gives a tie to whoever writes. Two copies of it, on two exact halves, can each replace the other.
-- A founder's first lease dates from the start of its threads. Two that are stopped inside `join` and replaced get 7.7 s.
-- A thread that is stopped between its look at the lease and its push still completes that batch.
+A thread that is stopped between its look at the lease and its push still completes that batch. No clock can prevent that.

@@ -60,11 +60,14 @@ bool Canvass::have_ended(const Roster& processes) const {
 wire::Majority Canvass::count_without(const Roster& going) const {
   std::set<std::uint64_t> lives;
   for (const wire::Member& process : going) lives.insert(process.life);
-  return count_side(job_, [&](const wire::Member& process) -> Stance {
-    const auto stance = stances_.find(process.life);
-    const bool is_apart = stance == stances_.end() || lives.contains(process.life);
-    return {is_apart && !has_ended(process) ? Kind::apart : stance->second};
-  });
+  return count_side(
+      job_,
+      [&](const wire::Member& process) -> Stance {
+        const auto stance = stances_.find(process.life);
+        const bool is_apart = stance == stances_.end() || lives.contains(process.life);
+        return {is_apart && !has_ended(process) ? Kind::apart : stance->second};
+      },
+      whereabouts_);
 }
 
 bool Canvass::allows(const Roster& going) const {
@@ -86,11 +89,14 @@ void Canvass::look_on_this_host(const Roster& processes) {
 }
 
 void Canvass::ask_the_keeper(Clock::duration lately) try {
+  whereabouts_ = Whereabouts::without_a_keeper;
+  if (!log_.storage().names_a_keeper()) return;
   for (const auto& [process, has_left] : log_.storage().census(job_.run(), lately)) {
     if (!has_ended(process)) stances_[process.life] = has_left != 0 ? Kind::ended : Kind::with_us;
   }
+  whereabouts_ = Whereabouts::with_the_keeper;
 } catch (const KeeperUnreachable&) {
-  return;  // The ranks can answer for themselves.
+  whereabouts_ = Whereabouts::away_from_the_keeper;
 }
 
 void Canvass::ask_the_ranks(const Roster& going) {

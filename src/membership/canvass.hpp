@@ -42,6 +42,7 @@ class Canvass {
   Log& log_;
   const Job& job_;
   std::optional<wire::Endpoint> own_;
+  Whereabouts whereabouts_ = Whereabouts::away_from_the_keeper;
   std::map<std::uint64_t, Stance::Kind> stances_;  ///< By life.
 };
 

@@ -22,12 +22,20 @@ struct Stance {
   Clock::time_point at{};
 };
 
+/// Where the one who counts is, which decides a tie.
+enum class Whereabouts : std::uint8_t {
+  with_the_keeper,
+  away_from_the_keeper,
+  without_a_keeper,  ///< Each half may have a copy of the job folder, so the lowest rank decides.
+};
+
 /// Counts the ranks for a change of holders, a view, or a keeper's word for a lease.
 ///
 /// A process that was ousted while it may have been running counts against this side until the next
 /// view, which shows that all who remain know of that. Otherwise a minority could remove the rest a
-/// few at a time. The log has one writer at a time, so that wins a tie.
-wire::Majority count_side(const Job& job, absl::FunctionRef<Stance(const wire::Member&)> stance_of);
+/// few at a time.
+wire::Majority count_side(const Job& job, absl::FunctionRef<Stance(const wire::Member&)> stance_of,
+                          Whereabouts whereabouts = Whereabouts::with_the_keeper);
 
 /// For an error: that `count` is no majority, and what to do about it.
 std::string explain_minority(const wire::Majority& count);

@@ -14,6 +14,7 @@
 #include "membership/keeper_line.hpp"
 #include "membership/replacement.hpp"
 #include "membership/spare.hpp"
+#include "os/elapsed_clock.hpp"
 
 namespace landfall::membership {
 namespace {
@@ -247,12 +248,14 @@ std::string with_first(const std::string& address, const std::string& addresses)
 }
 
 bootstrap::Membership join_as_rank(const Options& options, Roster& abandoned) {
+  const Clock::time_point began = os::ElapsedClock::look_for_gaps();
   LogRegistry registry(options, abandoned);
   bootstrap::Membership membership =
       bootstrap::join_with(options, has_log(options) ? &registry : nullptr);
   if (options.spare) note_taken_by_spare(options);
   membership.entries = registry.entries_of(membership.roster);
   membership.owes_a_pledge = has_a_keeper_by_itself(options);
+  membership.join_began = began;
   return membership;
 }
 

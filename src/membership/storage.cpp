@@ -210,7 +210,7 @@ class GuardedFolder final : public Storage {
   }
 
   std::vector<wire::Standing> census(const wire::Run& run, Clock::duration lately) override {
-    return names_a_keeper() ? reach_keeper_()->census(run, lately) : std::vector<wire::Standing>();
+    return reach_keeper_()->census(run, lately);
   }
 
  private:

@@ -38,7 +38,7 @@ class Storage {
   virtual void tell_of_ends(Request, const std::vector<wire::Member>&) {}
   /// It is complete unless the entries went to a keeper that may have been replaced.
   virtual Backing backing(const wire::Run&) { return {}; }
-  /// See `Request::census`. Empty if there is no keeper.
+  /// See `Request::census`.
   virtual std::vector<wire::Standing> census(const wire::Run&, Clock::duration /*lately*/) {
     return {};
   }

@@ -116,6 +116,7 @@ net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership 
   config.secret = membership.secret;
   config.on_abort = exit_for_abort;
   config.needs_a_majority = membership::has_log(options) && options.size > 1;
+  config.join_began = membership.join_began;
   config.ask_keeper = [&views] { views.ask_for_lease(); };
   config.revoked_before_joining =
       membership.revoked_channels & ~protocol::Revocations::are_all_flooded;

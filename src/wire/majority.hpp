@@ -15,7 +15,7 @@ namespace landfall::wire {
 /// tests/model/majority.pml checks it.
 class Majority {
  public:
-  /// At most one side may ever claim to win it: that of the keeper which is sitting already.
+  /// At most one side may ever claim to win it, such as that of a keeper which is sitting already.
   enum class Tie : std::uint8_t { loses, wins };
 
   explicit Majority(Tie tie) : tie_(tie) {}

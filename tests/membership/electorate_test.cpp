@@ -66,6 +66,19 @@ TEST(Electorate, ShrinksOnlyWithTheViewAfterASilentLoss) {
   EXPECT_TRUE(may_go_on(job, {0, 1}));
 }
 
+TEST(Electorate, GivesATieToTheKeepersSideOrElseToTheLowestRank) {
+  const auto wins = [](Rank rank, Whereabouts whereabouts) {
+    const auto stance_of = [rank](const wire::Member& each) -> Stance {
+      return {each.rank == rank ? Stance::Kind::with_us : Stance::Kind::apart};
+    };
+    return count_side(job_of(2), stance_of, whereabouts).is_reached();
+  };
+  EXPECT_TRUE(wins(1, Whereabouts::with_the_keeper));
+  EXPECT_FALSE(wins(0, Whereabouts::away_from_the_keeper));
+  EXPECT_TRUE(wins(0, Whereabouts::without_a_keeper));
+  EXPECT_FALSE(wins(1, Whereabouts::without_a_keeper));
+}
+
 TEST(Electorate, ShrinksAtOnceWithDeathsAndCloses) {
   Job job = job_of(5);
   job.follow({Kind::retire, {process(3), process(4)}, Entry::witnessed});

@@ -21,8 +21,9 @@ struct Membership {
   std::uint64_t revoked_channels = 0;  ///< How many a replacement has yet to hear of.
   wire::Detours detours{};
   std::optional<wire::Endpoint> keeper{};  ///< See `Registry::keeper`.
-  std::string entries{};       ///< The job's part of the log so far, from `membership::join`.
-  bool owes_a_pledge = false;  ///< To a `landfall keeper`. Likewise from there.
+  std::string entries{};           ///< The job's part of the log so far, from `membership::join`.
+  bool owes_a_pledge = false;      ///< To a `landfall keeper`. Likewise from there.
+  Clock::time_point join_began{};  ///< On the `os::ElapsedClock`. Likewise.
 };
 
 /// Blocks until the roster is whole and, in a replacement, until the old process is fenced off.

@@ -75,6 +75,8 @@ struct Config {
   void (*on_abort)(int status) = [](int) {};
   /// Whether the job's log can replace or retire ranks. Then this process needs a `Lease`.
   bool needs_a_majority = false;
+  /// The first lease dates from then, since the log can end a process that is still in `join`.
+  Time join_began = never;
   /// Called by the engine, again and again, while it hears too few ranks to go on without a keeper.
   std::function<void()> ask_keeper = [] {};
   /// In a replacement: how many channels the job had revoked when it joined.

@@ -106,7 +106,7 @@ void Health::judge_peers() {
 }
 
 Time Health::newest_proof_of(Rank rank) const {
-  return std::max({began_at_, gossip_.proof_of(rank), detector_.direct_proof_of(rank)});
+  return std::max({join_began_, gossip_.proof_of(rank), detector_.direct_proof_of(rank)});
 }
 
 Time Health::deadline() const {

@@ -194,7 +194,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   Time engine_ticked_at_ = clock_.wall();
   Duration engine_silence_{};  ///< Counted in ticks, which a pause of the whole process stops too.
   Time engine_late_at_{};  ///< Heartbeats up to then may have carried an old proof of this process.
-  const Time began_at_ = clock_.wall();
+  const Time join_began_ = std::min(clock_.wall(), config_.join_began);
   Time next_tick_;
   Time next_news_{};
   Time next_notices_{};

@@ -49,9 +49,10 @@ class Lease {
   const Config& config_;
   const AwakeClock& clock_;
   const Roster& roster_;
-  Instant since_ = clock_.now();
-  Time ranks_heard_since_ = clock_.wall();
-  Time next_question_{};
+  /// After a long `join`, the first receives wait for the first heartbeats. No verdict is hastened.
+  Instant since_{std::min(clock_.wall(), config_.join_began), clock_.awake()};
+  Time ranks_heard_since_ = since_.wall;
+  Time next_question_ = clock_.wall() + 35 * config_.pace();
   absl::flat_hash_map<Rank, Newcomer> newcomers_;
   absl::flat_hash_map<Rank, std::uint64_t> crashed_lives_;
 };

@@ -9,7 +9,7 @@ partition([host for host in hosts if host is not hosts[int(CONTROL)]])
 ranks.pop(int(CONTROL)).kill()
 def retire(*more: str) -> bool:
     return job.landfall(job.keeper_hosts[0], "retire", "--ranks", str(int(CONTROL)), *more).returncode == 0
-need(retire(), "the rank was not retired")
+need(retire("--dead"), "the rank was not retired")
 job.keeper()
 if not ranks[0].do("view", 30).startswith("ok"):
     need(retire("--dead") or retire("--dead", "--last-commit", "none"), "the word was refused")

@@ -7,6 +7,8 @@ scenario <<'END'
 job = Job(2, folder=True, keepers=2, LANDFALL_PEER_TIMEOUT="2s")
 ranks = job.start()
 ranks[0].kill()
+if not CONTROL:
+    need(job.landfall(job.keeper_hosts[1], "retire", "--ranks", "0", "--dead").returncode == 0, "the rank was not retired")
 ranks[0] = job.rank(0, None if CONTROL else job.keeper_hosts[1], LANDFALL_RESTARTED=1)
 need(ranks[0].result("joined", 30).startswith("ok"), "the restart did not join")
 job.keeper()

@@ -139,6 +139,20 @@ TEST(Majority, MustBeHeardBeforeTwoThatWakeConfirmAnything) {
   }
 }
 
+TEST(Majority, MustBeHeardAfterALongJoin) {
+  protocol::Config config = with_a_log;
+  config.join_began = World::dawn - 8s;
+  Script whole({.size = 5, .config = config, .warm_up = 0s});
+  expect_arrival(whole, 3, 4, 1s);
+
+  Script split({.size = 5, .config = config, .warm_up = 0s});
+  split.cut_off({3, 4}, 40s);
+  const Transfer transfer = split.transfer(3, 4);
+  split.run_for(10s);
+  EXPECT_THAT(transfer.send, LostItsPeer());
+  EXPECT_THAT(transfer.receive, LostItsPeer());
+}
+
 TEST(Majority, KeepsNoReplacementOfTheDeadOrOfALoneProcessWaiting) {
   Script script({.size = 5, .config = with_a_log});
   const auto time_of = [&](absl::FunctionRef<void()> step) {
