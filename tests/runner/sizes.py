@@ -53,9 +53,9 @@ class Sizes:
         """Its cores and its seconds."""
         if (step, name) in self.usage:
             seconds, cpu = self.usage[step, name]
-        elif step in ("asan", "tsan") and ("release", name) in self.usage:
+            return cores_for(seconds, cpu), seconds
+        if step in ("asan", "tsan") and ("release", name) in self.usage:
             seconds, cpu = self.usage["release", name]
             cpu *= CPU_FACTOR_OF_A_SANITIZER
-        else:
-            return 2, 15 if step == "faults" else 0.3
-        return cores_for(seconds, cpu), seconds
+            return cores_for(seconds, cpu), max(seconds, cpu / 2)
+        return 2, 15 if step == "faults" else 0.3
