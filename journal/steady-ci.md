@@ -1,0 +1,60 @@
+# Making CI steady, and the edit loop short
+
+**Problem.** Three of five runs of CI failed, each through one test that failed by chance. A run has about 13,000
+executions, so mending tests one by one cannot end that. Of the 14 failures traced in `bugs/ci-*`, six came from
+cores shared with other tests, six from an assumed order, one from a reused process id, and one from a real bug.
+
+All figures here are model-made. Unless one says otherwise, it was measured once, on four cores of a host whose load
+was 60 to 180, so the times are upper bounds. A failure in 13,000 cannot be counted in a few runs. So this says what
+each remedy rules out and what it costs, and not how much rarer failures have become.
+
+## What each remedy gained
+
+| Remedy | Gain | Cost |
+|---|---|---|
+| A known issue that does not show is a notice | About 80 tests can no longer fail CI by passing | A fixed bug keeps its mark until someone reads the notice |
+| Cores of its own for each test | Another test can no longer take its CPU. The host still can: 18% was stolen at one look | See the sums below |
+| A network, process ids and `/dev/shm` of its own | No reused id, no taken port, no process left behind. All 3,419 release tests that were tried passed in them | About 40 ms for a test. `Quota` had named its control group by process id |
+| `--shake` | An assumed order shows before CI meets it | The delays can also hide a race: see below |
+| Keeping a failure's output and scratch folder | Two earlier failures could not be traced for lack of them | None |
+| Remembering clang-tidy's passes | Three sources took 0.6 CPU-seconds, not 10.2. A fault put into a header was still reported | One more run of the preprocessor before a check, and one after |
+| Precompiled headers for `src` and the tools | Seven sources of `src` compiled in 31 CPU-seconds, not 41 | 9 s before a cold build can start, and three of GCC's warnings about strings, which then give false alarms |
+| One ccache for all checkouts, and for the projects that `install` and `abi` build | Not measured | A debugger may name another checkout's folder |
+| `scripts/check` | After a comment was added to a source of the store, one of its tests and a fault script, it took 52 s. ccache could answer for those objects, so a real edit takes longer | It does not build the other suites |
+
+## How many cores
+
+| At 0.5 | Tests | Their seconds, crowded | CPU-seconds |
+|---|---|---|---|
+| Release tests that keep time, without the serial ones | 3,419 | 6,800 | 1,000 |
+| The serial ones | 25 | 78 | |
+| The simulator's | About 270 | 210 | 170 |
+| The models | About 85 | 660 | 630 |
+| Fault scripts that are not `Busy` | 548 | 6,900 | At least 1,300 |
+
+32 cores have 54,000 core-seconds in 28 minutes. Three builds and the scripts sleep for about 27,000 s, so two cores
+for every test would take all of that, with nothing left for building or linting. One core for all would be
+cheap, but takes the parallelism from the short tests, where it finds races. So only the long sleepers get one.
+They are known from a table of measured use, which also lets the longest start first. By that table the tests and
+scripts need 43,000 core-seconds. Less crowded, the same tests took 0.6 to 0.8 of the table's time.
+
+To see that one core is enough, the 571 release tests that get one were run five to a core, and so were 415 scripts.
+None failed for it. The 2,853 that get two were run four to a pair, with the same result.
+
+## Wrong guesses, and what was rejected
+
+- **Fewer cores change only the timing.** They also change what is tested. A node starts as many progress threads as
+  it has cores, from two to five, so nearly every test would have run with one mover, and passed. The harness now
+  asks for the threads that the tests had before. Tests that skip a check below two or three cores get four.
+  Jobs that a CTest test starts through `landfall run` do run with fewer threads than before.
+- **Random delays always widen a race.** `OneProgram.AStrangerDeepInTheTreeEndsEveryJoin` asked for a job's status
+  before its ranks had made the folder. On very crowded cores it failed 300 of 300 runs, and with `--shake` only 84,
+  since the test's own thread was delayed too. Those 84 did show a second order, in which the folder was still empty.
+  So run a new test both ways.
+- **CTest's resource groups** can hand out cores. But one pool for three builds, the scripts and the other steps
+  would need a made-up project above them all, and a wrapper to apply the cores. CTest now only lists the tests.
+- **Running builds and clang-tidy at idle priority** beside the timed tests would use the time that those sleep. But
+  some tests have idle-priority threads of their own, and all share the caches and the disk.
+- **`wait4` reports a script's CPU time.** It misses the processes that die with their namespace. The first table
+  took the scripts' figures from a control group. `--record` does not, so it may put a script too low.
+- **Killing the runner ends the fault scripts.** Each one's `timeout` lived on. They now run inside `isolate` too.
