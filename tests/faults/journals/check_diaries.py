@@ -98,14 +98,16 @@ for when, saver, step in saved:
     )
 for _, life, words in lines["restored"] + lines["saved"] + lines["finished"]:
     text = " ".join(words)
-    is_excused = "keeper" in text or (has_rival and "another run" in text)
+    lacks_keeper = words[1] == "save_skipped" and "keeper" in text
+    is_excused = lacks_keeper or (has_rival and "another run" in text)
     failures = ("bad_checkpoint", "try_again", "save_skipped", "invalid_argument")
     rule(words[1] not in failures or is_excused, f"life {life}: {text}")
 rule(has_rival or done, "nobody finished")
 rule(has_rival or not done or not glob.glob("saves/checkpoint-[1-9]*"), "finish left a checkpoint")
 failed = {life for _, life, _ in lines["failed"]}
 
-# The final commit was made between the first call of finish, and the first view to learn of it.
+# The final commit was made in the view whose finish succeeded. If none did, it was made between
+# the first call of finish and the first view to learn of it.
 killed = {pids.get(words[0]) for _, _, words in lines["killed"]}
 
 
@@ -122,16 +124,17 @@ def members_of(number: int) -> set[int]:
 
 
 began_in = min(views_of("finish"), default=1 << 64)
-learnt_in = min(views_of("finished", "ok") + views_of("restored", "ok", "2"), default=1 << 64)
-last_views = [members_of(each) for each in views_of("view") if began_in <= each <= learnt_in]
+learnt_in = min(views_of("restored", "ok", "2"), default=1 << 64)
+between = [each for each in views_of("view") if began_in <= each <= learnt_in]
+last_views = [members_of(each) for each in views_of("finished", "ok") or between]
 may_lack_results = any(lives - done or lives & killed for lives in last_views)
 lacks_results = any(members_of(each) - done for each in views_of("finished", "ok"))
 
 for _, _, (name, status, pid) in lines["status"]:
-    if name == "launcher0" and may_lack_results:
-        rule(status != "None", "the launcher hangs")
+    if name == "launcher0":
         rule(status != "0" or not lacks_results, "status 0, with a rank lost after the last commit")
-        continue
+        if may_lack_results and status in ("137", "1"):  # That rank was killed, or retired.
+            continue
     is_explained = pids.get(pid) in failed or (has_rival and status in ("8", "9"))
     rule(
         status in ("0", "-9") or (is_explained and status != "None"),
