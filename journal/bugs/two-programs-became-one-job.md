@@ -25,6 +25,6 @@ name made another text, with the same effect. The copies now leave that name out
 
 **Test.** `Meetings/OneProgram.*`, `leftovers/programs_of_one_name_mix` and `leftovers/programs_without_build_ids_mix`.
 
-**Untraced.** `OneProgram.AStrangerDeepInTheTreeEndsEveryJoin`, with a job folder, once ran into its limit of 600 s, on a
-tree with unfinished work and with 16 tests on four cores. The stranger had not appeared in the folder, so the test was
-still asking for the others' status. It did not happen again in 3,500 runs, 300 of them with random delays.
+**A race in a test.** `OneProgram.AStrangerDeepInTheTreeEndsEveryJoin` once ran into its time limit. A debugger later caught
+it asking for the ranks' status before any had made the job folder. That threw, and the unwinding waited for 18 joins. The
+test now awaits rank 0's card first, and has passed 3,500 runs since.
