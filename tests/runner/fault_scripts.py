@@ -11,6 +11,12 @@ from .jobs import HERE, ROOT, Job, Verdict
 from .sizes import Sizes
 
 CORES_OF_A_BUSY_SCRIPT = 4
+# It chooses cores, or runs something that starts as many workers as there are cores.
+COUNTS_CORES = re.compile(
+    r"taskset|sched_[gs]etaffinity|[_-]cores|tbb|openmp|starpu|tomography|adapters/"
+    r"|landfall replay(?!.*--workers)",
+    re.IGNORECASE,
+)
 
 
 class Script:
@@ -20,13 +26,15 @@ class Script:
         text = path.read_text()
         marks = r"^# (Known issue|Rare|Heavy|Busy): (.*)"
         self.marks: dict[str, str] = dict(re.findall(marks, text, re.MULTILINE))
-        self.chooses_cores = bool(re.search("taskset|sched_[gs]etaffinity|[_-](cores|CORES)", text))
+        self.counts_cores = bool(COUNTS_CORES.search(f"{self.name}\n{text}"))
 
 
 def judge(marks: dict[str, str], code: int, output: str) -> Verdict:
     last_line = (output.strip().splitlines() or [""])[-1]
     remark = last_line[:400]
     symptom = marks.get("Known issue") if os.environ.get("CONTROL", "0") == "0" else None
+    if code == 0 and "OK: " not in output:
+        return Verdict("BROKEN", "failed", "it ended without a verdict")
     if code == 0 and symptom and "Rare" not in marks:
         return Verdict("absent", "passed", remark, "a known issue did not show. Is it fixed?")
     if code == 0:
@@ -62,7 +70,7 @@ def fault_jobs(scripts: list[Script], prefix: Path | None, sizes: Sizes, work: P
     def as_job(script: Script) -> Job:
         cores, seconds = sizes.of("faults", script.name)
         weight = CORES_OF_A_BUSY_SCRIPT if "Busy" in script.marks else 1
-        cores = max(cores, CORES_OF_A_BUSY_SCRIPT if script.chooses_cores else weight)
+        cores = max(cores, CORES_OF_A_BUSY_SCRIPT if script.counts_cores else weight)
         environment = {"PROGRAMS": os.environ.get("PROGRAMS", str(work)), "KEEP_WORK": "1"}
         if cores < CORES_OF_A_BUSY_SCRIPT:
             # A rank would otherwise have only one mover. Fewer cores must not mean an easier test.

@@ -14,6 +14,11 @@ from .sizes import ALL_CORES, Sizes
 
 # These compute on one thread, in virtual time or none.
 UNTIMED_LABELS = {"seeds", "scripts", "model"}
+# Their programs start fewer workers, or skip some checks, on fewer than four cores.
+LABELS_FOR_FOUR_CORES = {"adapters", "examples", "bench"}
+# Their ranks lower the descriptor limit, so tests/support/usual_threads.hpp alone sets the threads.
+LABELS_WITH_FEW_DESCRIPTORS = {"cluster", "known_issues"}
+THREADS_ON_A_LARGE_HOST = 5
 CORES_OF_A_SERIAL_TEST = 8
 KNOWN_PROPERTIES = {
     *("LABELS", "ENVIRONMENT", "WORKING_DIRECTORY", "TIMEOUT", "PROCESSORS", "RUN_SERIAL"),
@@ -29,6 +34,9 @@ def judge(properties: dict[str, Any], code: int, output: str) -> Verdict:
         patterns = properties.get(f"{kind}_REGULAR_EXPRESSION", [])
         return any(re.search(pattern, output, re.DOTALL) for pattern in patterns)
 
+    # A test may end its process with 0 half-way, before it has checked anything.
+    if code == 0 and re.findall(r"(?m)^\[=+\].* (Running|ran\.)", output)[-1:] == ["Running"]:
+        return failed("it exited before its end")
     if code == properties.get("SKIP_RETURN_CODE") or (code == 0 and says("SKIP")):
         return Verdict("skipped", "skipped")
     if says("FAIL"):
@@ -37,9 +45,6 @@ def judge(properties: dict[str, Any], code: int, output: str) -> Verdict:
         return PASSED if says("PASS") else failed("its output lacks what is expected")
     if code != 0:
         return failed(f"exit code {code}")
-    # A test may end its process with 0 half-way, before it has checked anything.
-    if re.findall(r"^\[=+\].* (Running|ran\.)", output, re.MULTILINE)[-1:] == ["Running"]:
-        return failed("it exited before its end")
     notice = re.search(r"^Notice: (.*)", output, re.MULTILINE)
     return replace(PASSED, notice=notice[1]) if notice else PASSED
 
@@ -62,13 +67,16 @@ def as_job(preset: str, test: dict[str, Any], sizes: Sizes, wrapper: list[str]) 
     cores, seconds = sizes.of(preset, name)
     weight = properties.get("PROCESSORS", 1)
     environment = dict(each.split("=", 1) for each in properties.get("ENVIRONMENT", []))
-    is_about_cores = "adapters" in labels or re.search("[Cc]ore", name)
+    is_about_cores = re.search("[Cc]ore", name)
     if is_about_cores or properties.get("RUN_SERIAL"):
         environment["TEST_CORES"] = ""  # See tests/support/usual_threads.hpp.
+    elif not labels & LABELS_WITH_FEW_DESCRIPTORS:
+        # This reaches the programs that a test starts, which would otherwise have only one mover.
+        environment.setdefault("LANDFALL_PROGRESS_THREADS", str(THREADS_ON_A_LARGE_HOST))
     if labels & UNTIMED_LABELS:
         cores = 1
-    elif is_about_cores:
-        cores = max(cores, 4)  # With fewer, these would skip some of their checks.
+    elif is_about_cores or labels & LABELS_FOR_FOUR_CORES:
+        cores = max(cores, 4)
     if properties.get("RUN_SERIAL"):
         cores, weight = ALL_CORES if "heavy" in labels else CORES_OF_A_SERIAL_TEST, ALL_CORES
     else:

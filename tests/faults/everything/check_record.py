@@ -460,7 +460,7 @@ print("COUNTS", dict(seen))
 print(
     f"BUG: {dict(broken)}"
     if broken
-    else f"holds: {sum(checked.values())} checks of {len(checked)} rules",
+    else f"OK: {sum(checked.values())} checks of {len(checked)} rules",
     "in",
     job.text.partition("# ")[2],
 )

@@ -9,8 +9,9 @@ start log -n 2 -- ./wave
 has_enough() { sleep 1 && (($(grep -c "^\[1\].* use $kind " log) * each >= 2000)); }
 within 150 has_enough
 kill $job && wait $job
-awk -v kind=$kind -v each=$each '$1 == "[1]" && $5 == "use" && $6 == kind { heap[n++] = $10 }
+growth=$(awk -v kind=$kind -v each=$each '$1 == "[1]" && $5 == "use" && $6 == kind { heap[n++] = $10 }
   END { from = int(n / 4); rounds = (n - 1 - from) * each
         if (rounds < 500 || !heap[0]) { print "only " rounds " rounds were measured"; exit 2 }
         bytes = (heap[n - 1] - heap[from]) * 1024 / rounds
-        printf "the heap grew by %d bytes a %s, over %d of them\n", bytes, kind, rounds; exit bytes > 1500 }' "$work/log"
+        printf "the heap grew by %d bytes a %s, over %d of them\n", bytes, kind, rounds; exit bytes > 1500 }' "$work/log")
+case $? in 0) holds "$growth" ;; 1) bug "$growth" ;; *) broken "$growth" ;; esac
