@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "fixture.hpp"
+#include "landfall/c_handles.hpp"
 #include "landfall/ordered_queue.hpp"
 #include "landfall/store.hpp"
 
@@ -150,6 +151,20 @@ TEST_P(OpenMpTasks, ShareThePinnedBlockOfAGet) {
     }
   });
   barrier();
+}
+
+TEST_P(OpenMpTasks, ShareTheCompletionOfACallbackInC) {
+  const landfall_callback callback = [](void* /*context*/, const landfall_completion* done) {
+    add_later([done] { return done->tag; });
+  };
+  expect_the_sum([&] {
+    for (const Tag tag : tags) {
+      EXPECT_EQ(landfall_receive(c_channel(channel), landfall_only(peer), tag, inbox[tag].data(),
+                                 sizeof(Block), callback, nullptr, nullptr),
+                landfall_ok);
+    }
+    send_the_tags();
+  });
 }
 
 TEST_F(OpenMp, ACallbackAndItsTasksEndBeforeTheNextOrderedOne) {
