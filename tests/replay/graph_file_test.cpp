@@ -158,6 +158,21 @@ TEST(GraphFile, NothingThatLooksLikeATaskOrAnInputIsSkipped) {
             graph_of("0,0,1,1,\n"));
 }
 
+TEST(GraphFile, AnInputThatHasSpiltIntoANamedColumnIsRefused) {
+  const std::string start = "task,rank,work_us,bytes,inputs,note\n0,0,1,1,,\n1,0,1,1,,\n";
+  for (const std::string& text :
+       {start + "2,0,1,1,0,1,\n",
+        std::string("task;inputs;rank;work_us;bytes;note\n0;;0;1;1;\n1;;0;1;1;\n2;0;1;0;1;1;\n")}) {
+    EXPECT_THAT([&] { parse_graph(text); }, IsRefusedSaying("line 4: the row is wider")) << text;
+  }
+  const Graph with_one_input = graph_of("0,0,1,1,\n1,0,1,1,\n2,0,1,1,0\n");
+  EXPECT_EQ(parse_graph(start + "2,0,1,1,0,1\n"), with_one_input);
+  EXPECT_EQ(parse_graph(start + "2,0,1,1,0,7,\n"), with_one_input);
+  EXPECT_EQ(parse_graph("task,rank,work_us,bytes,inputs,stage\n"
+                        "0,0,1,1,,0,\n1,0,1,1,,0,\n2,0,1,1,0,1,\n"),
+            with_one_input);
+}
+
 TEST(GraphFile, AQuoteThatIsNotClosedIsReadOnlyWhereItCanChangeNothing) {
   const std::string start = "task,rank,work_us,bytes,inputs,note\n0,0,1,1,,load\n1,0,1,1,0,\"";
   EXPECT_EQ(parse_graph(start + "\n2,0,1,1,1,plot\n"), graph_of("0,0,1,1,\n1,0,1,1,0\n2,0,1,1,1"));

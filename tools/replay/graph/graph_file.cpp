@@ -4,6 +4,7 @@
 #include <array>
 #include <filesystem>
 #include <fstream>
+#include <map>
 #include <optional>
 #include <stdexcept>
 #include <system_error>
@@ -105,6 +106,13 @@ class Parser {
       }
     }
     thousands_.finish();
+    // Some files end every row but the header with a separator.
+    if (const auto spill = spills_by_width_.upper_bound(least_width_);
+        spill != spills_by_width_.end()) {
+      refuse(spill->second,
+             "the row is wider than the header, and the field after its inputs is a task's number: "
+             "separate inputs with spaces, and give the row no more fields than the header");
+    }
     if (graph_.size() == 0) throw std::invalid_argument("there is a header but no task");
     return std::move(graph_);
   }
@@ -179,6 +187,20 @@ class Parser {
                              shown(text)));
   }
 
+  /// Whether the row is too wide, and would be a task if its next field were one more input.
+  [[nodiscard]] bool may_spill_its_inputs() const {
+    if (csv_.width() <= width_ || field(inputs).empty()) return false;
+    const std::size_t next = layout_[inputs] + 1;
+    const auto is_number = [&](std::size_t at) {
+      return is_whole_number(csv_.field(at), csv_.separator());
+    };
+    std::uint64_t id = 0;
+    return absl::SimpleAtoi(std::string(csv_.field(next)), &id) && row_of(id) &&
+           std::ranges::all_of(number_columns, [&](Column column) {
+             return layout_[column] < next || is_number(layout_[column] + 1);
+           });
+  }
+
   void add_row() {
     // In a note that follows the task, as a ditto mark, a quote can have moved none of its fields.
     if (!csv_.has_stray_quotes_after(last_of_ours_)) {
@@ -191,6 +213,8 @@ class Parser {
     }
     thousands_.check(csv_);
     refuse_inputs_in_the_next_column();
+    least_width_ = std::min(least_width_, csv_.width());
+    if (may_spill_its_inputs()) spills_by_width_.emplace(csv_.width(), csv_.line());
     if (graph_.size() == max_tasks) refuse(csv_, fmt::format("more than {} tasks", max_tasks));
     const Task task{.id = number(task_id, UINT64_MAX),
                     .rank = static_cast<std::uint32_t>(number(rank, UINT32_MAX)),
@@ -280,6 +304,8 @@ class Parser {
   Layout layout_;
   std::size_t last_of_ours_ = std::ranges::max(layout_);
   ThousandsCheck thousands_{layout_, width_};
+  std::size_t least_width_ = SIZE_MAX;
+  std::map<std::size_t, std::uint64_t> spills_by_width_;  ///< The first line of each.
   Graph graph_;
   absl::flat_hash_map<std::uint64_t, Row> rows_by_id_;
   std::vector<Row> inputs_;
