@@ -57,9 +57,9 @@ design would have made this a silent data race.
 | The sleeper runs the earlier callbacks | They would run on a thread that is no worker, or inside another callback |
 | **At once, unless the queue promises order, owes a callback, and does not need the sleeper** | Chosen. A task that was submitted to a pool is no callback, and holds up nobody |
 
-What remains: an `OrderedQueue` cannot know the workers of a program's own queue unless that overrides
-`has_worker`. It assumes that a thread which has never run it is none, since a hang that 0.5 had too
-is better than a race.
+A program's own queue promises nothing, and so [counts as keeping order](bugs/block-on-passes-a-plain-queue.md)
+unless it has several workers. Its workers are not known unless it overrides `has_worker`. A thread
+that has not run its last callback counts as none, since a hang that 0.5 had too is better than a race.
 
 A drain used to wait until a collective's callback had started. It now waits until that is queued.
 The hold is ended by whichever comes first of the pusher and the callback, because a callback that

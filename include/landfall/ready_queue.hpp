@@ -118,9 +118,9 @@ class LANDFALL_API ReadyQueue {
   /// then has its workers write some sends, which shortens a solver's steps.
   [[nodiscard]] virtual bool push_takes_no_lock() const noexcept { return false; }
 
-  /// Whether it promises to run callbacks in order, and has one that has not returned. Only then
-  /// does `block_on` take its turn in the queue, and only on a thread that is no worker.
-  [[nodiscard]] virtual bool owes_callbacks_in_order() const noexcept { return false; }
+  /// Whether it may run callbacks in order, and may have one that has not returned. Only then does
+  /// `block_on` take its turn in the queue, and only on a thread that is no worker.
+  [[nodiscard]] virtual bool owes_callbacks_in_order() const noexcept { return worker_count() < 2; }
   /// Whether its jobs may need this thread. An `OrderedQueue` asks the queue below it.
   [[nodiscard]] virtual bool has_worker(std::thread::id /*thread*/) const noexcept { return false; }
 

@@ -22,6 +22,8 @@ class HostQueue final : public ReadyQueue {
     return backlog_ != nullptr ? backlog_(context_) : 0;
   }
   [[nodiscard]] unsigned worker_count() const noexcept override { return workers_; }
+  /// C has no `block_on`.
+  [[nodiscard]] bool owes_callbacks_in_order() const noexcept override { return false; }
 
   /// Jobs that the scheduler still holds may push others after the handle has been freed.
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override {

@@ -24,6 +24,7 @@
 #include "protocol/base/resumer.hpp"
 #include "protocol/health/socket_shares.hpp"
 #include "scheduling/open_node.hpp"
+#include "scheduling/watched_queue.hpp"
 
 namespace landfall::detail {
 namespace {
@@ -203,7 +204,7 @@ Core::Core(const Options& options, bootstrap::Membership membership, ReadyQueue&
       endpoint(membership.roster[rank].endpoint),
       warn_after(options.warn_after),
       users_queue(queue),
-      queue(queue.shared_state()),
+      queue(scheduling::watched_if_needed(queue.shared_state())),
       copy_budget(std::make_shared<CopyBudget>(options.copy_budget_bytes, this->queue)),
       views(*this, way_to_keeper(options), membership.secret, membership.roster[rank],
             std::move(membership.entries)),

@@ -59,6 +59,8 @@ class DoomedReceiver final : public ReadyQueue {
   [[nodiscard]] unsigned worker_count() const noexcept override {
     return reader_ == Reader::loaded_worker ? pool_.worker_count() : 0;
   }
+  /// Otherwise the node would wrap some jobs, and `push` could not tell a completion.
+  [[nodiscard]] bool owes_callbacks_in_order() const noexcept override { return false; }
 
   [[noreturn]] void live(const Options& options, Path path) {
     seems_loaded = reader_ == Reader::loaded_worker;

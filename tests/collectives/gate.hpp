@@ -22,6 +22,7 @@ class Gate final : public ReadyQueue {
     if (!is_shut_) return pool_.push(std::move(batch));
     while (Job* const job = batch.pop()) held_.push_back(job);
   }
+  [[nodiscard]] bool owes_callbacks_in_order() const noexcept override { return false; }
 
   void shut() {
     const std::scoped_lock lock(mutex_);

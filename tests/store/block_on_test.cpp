@@ -8,6 +8,13 @@
 namespace landfall::test {
 namespace {
 
+/// A program's own queue with one worker, which says nothing about itself.
+struct PlainQueue final : ReadyQueue {
+  void push(Batch batch) noexcept override { pool.push(std::move(batch)); }
+
+  ThreadPool pool{1};
+};
+
 /// Rank 0 waits for each kind of call, and for failures.
 void wait_for_everything(Nodes& nodes) {
   const Node& node = nodes[0];
@@ -93,6 +100,34 @@ TEST(BlockOn, WorksOnAPoolsOnlyWorker) {
   wait_for_everything_in_a_job(pool, pool);
 }
 
+TEST(BlockOn, WorksInACallbackOnTheOnlyWorkerOfAPlainQueue) {
+  PlainQueue queue;
+  Nodes nodes(2, {}, 1, {{0, &queue}});
+  const Inbox<bool> ended;
+  nodes[0].receive(0, 8, {}, [&nodes, ended](const Completion&) {
+    wait_for_everything(nodes);
+    ended(true);
+  });
+  nodes[0].send(0, 8, {}, [](const Completion&) {});
+  ended.next();
+}
+
+TEST(BlockOn, WaitsForNoTaskOfAPlainQueue) {
+  PlainQueue queue;
+  const Node node = Node::join({}, queue);
+  const Inbox<bool> has_begun;
+  const Inbox<bool> may_end;
+  node.barrier([&](const Completion&) {
+    queue.pool.submit([has_begun, may_end] {
+      has_begun(true);
+      may_end.next();
+    });
+  });
+  has_begun.next();
+  block_on_success([&](auto then) { node.barrier(std::move(then)); });
+  may_end(true);
+}
+
 TEST(BlockOn, WorksInACallbackOfAnOrderedQueue) {
   Gate gate;
   OrderedQueue ordered(gate);
@@ -121,7 +156,8 @@ TEST(BlockOn, WaitsForEarlierCallbacksWhereTheQueueKeepsTheirOrder) {
   ThreadPool lone_worker(1);
   ThreadPool workers(3);
   OrderedQueue ordered(workers);
-  for (ReadyQueue* const queue : std::initializer_list<ReadyQueue*>{&lone_worker, &ordered}) {
+  PlainQueue plain;
+  for (ReadyQueue* const queue : std::array<ReadyQueue*, 3>{&lone_worker, &ordered, &plain}) {
     const Node node = Node::join({}, *queue);
     int returned = 0;
     const auto count_slowly = [&](const Completion&) {

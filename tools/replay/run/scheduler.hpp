@@ -53,6 +53,7 @@ class Scheduler final : public ReadyQueue {
   [[nodiscard]] std::chrono::nanoseconds cpu_time();
 
   [[nodiscard]] unsigned worker_count() const noexcept override { return workers(); }
+  [[nodiscard]] bool owes_callbacks_in_order() const noexcept override { return false; }
   void push(Batch batch) noexcept override;
   [[nodiscard]] std::size_t backlog() const noexcept override { return tasks_ / workers(); }
   [[nodiscard]] bool push_takes_no_lock() const noexcept override { return true; }

@@ -76,6 +76,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     return is_enqueued_ ? enqueued_for_.backlog() : 0;
   }
   [[nodiscard]] unsigned worker_count() const noexcept override { return worker_count_; }
+  [[nodiscard]] bool owes_callbacks_in_order() const noexcept override { return false; }
 
   void confine_workers(std::span<const unsigned> cores) override {
     std::call_once(is_confined_, [&] { confinement_.emplace(arena_, cores); });

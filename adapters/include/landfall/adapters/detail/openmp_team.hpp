@@ -54,6 +54,7 @@ class Team final : public ReadyQueue, public std::enable_shared_from_this<Team> 
     return is_open_ && jobs_.size() > 0 ? waiting_for_.backlog() : 0;
   }
   [[nodiscard]] unsigned worker_count() const noexcept override { return workers_; }
+  [[nodiscard]] bool owes_callbacks_in_order() const noexcept override { return false; }
   [[nodiscard]] bool has_worker(std::thread::id thread) const noexcept override {
     return std::ranges::any_of(members_, [&](const auto& id) { return id.load() == thread; });
   }
