@@ -101,6 +101,13 @@ void Arbiter::note_return(Rank rank, Clock::time_point now) {
   if (returned_.insert(rank).second) awaits_returns_until_ = now + longest_silence(job_.size());
 }
 
+/// An answer counts towards a majority, and may come before the rank's own report.
+void Arbiter::note_answer(const wire::Member& process, Clock::time_point wall) {
+  const Clock::time_point now = advance(wall);
+  if (process.rank < job_.size() && job_.holds(process)) note_return(process.rank, now);
+  answered_at_[process.life] = now;
+}
+
 void Arbiter::take(const wire::Member& sender, wire::ViewReport report, Clock::time_point wall) {
   if (sender.rank >= job_.size() || job_.roster()[sender.rank].life != sender.life) return;
   const Clock::time_point now = advance(wall);

@@ -46,9 +46,7 @@ class Arbiter {
   /// no cause to, so the keeper should call them.
   [[nodiscard]] std::vector<wire::Member> doubts(Clock::time_point wall) const;
   /// One of them has answered as a running rank.
-  void note_answer(const wire::Member& process, Clock::time_point wall) {
-    answered_at_[process.life] = advance(wall);
-  }
+  void note_answer(const wire::Member& process, Clock::time_point wall);
 
   /// Whether a replacement should wait for the next commit, which its host would keep off again.
   [[nodiscard]] bool shuns(const wire::Member& process) const {

@@ -601,6 +601,20 @@ TEST_F(Keepers, ThatWereCutOffGiveAllRanksTimeToGetThroughAgain) {
   EXPECT_THAT(retired_by(first), ElementsAre(4));
 }
 
+TEST_F(Keepers, ThatWereCutOffWaitForTheRestWhenOneAnswerMakesAMajority) {
+  Desk& first = start_job(7);
+  const Ranks near{0, 1, 2};
+  run(first, near, 8s);
+  for (const Rank rank : near) members[rank].unreachable = {3, 4, 5, 6};
+  run(first, near, 20s);
+  first.note_call(process(3), CallResult::running, now);
+  run(first, near, 500ms);
+  run(first, {0, 1, 2, 3}, 3s);
+  EXPECT_THAT(retired_by(first), IsEmpty());
+  EXPECT_EQ(next_view(first, all), 2U);
+  EXPECT_THAT(retired_by(first), IsEmpty());
+}
+
 TEST_F(Keepers, OfALauncherWaitOutAnOutageBeforeTheyGoOnWithTheirOwnHostAlone) {
   is_launchers = true;
   crowd = 2;
