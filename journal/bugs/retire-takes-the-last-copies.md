@@ -18,5 +18,5 @@ Silent ranks may only be paused, so taking their last copies needs `--dead`. A r
 - Having the ranks hand their copies over. A process cannot stop leaving, and the keeper may still refuse the entry. It
   belongs in a command that drains a host.
 
-**What is left.** A third rank that closes in the moment between the check and the entry may give its copies to those
-that go. A job that commits its own copies with `View::commit` is not protected, since only it knows where they are.
+**What is left.** A rank that closes between the check and the entry was [a bug of its own](leaver-hands-its-copies-to-the-retired.md).
+A job that commits its own copies with `View::commit` is not protected, since only it knows where they are.

@@ -17,9 +17,12 @@ constexpr std::size_t few = 8;
 /// In place of a number of bytes.
 constexpr std::uint64_t unknown = Copies::refused - 1;
 
-std::string heading(Heir::Ask ask, const wire::Member& sender) {
+std::string heading(Heir::Ask ask, const wire::Member& sender,
+                    std::span<const std::uint64_t> doomed = {}) {
   std::string question;
-  return append(question, Heir::Heading{ask, sender.generation + 1});
+  append(question, Heir::Heading{ask, sender.generation + 1, doomed.size()});
+  for (const std::uint64_t life : doomed) append(question, life);
+  return question;
 }
 
 }  // namespace
@@ -69,7 +72,7 @@ bool Bequest::run() {
     const auto has_refused = [index](const Candidate& each) {
       return each.state == willing && each.has[index] == Copies::refused;
     };
-    if (!is_safe(items_[index]) &&
+    if (!is_on_two_hosts(items_[index]) &&
         (has_missed_any_ || std::ranges::any_of(candidates_, has_refused)))
       return false;
   }
@@ -167,7 +170,7 @@ void Bequest::rule_out(Candidate& candidate) {
   hosts_.reset();
   if (candidate.has.empty()) return;
   for (Item& item : items_) {
-    if (std::erase(item.holders, &candidate) > 0) item.is_safe = false;
+    if (std::erase(item.holders, &candidate) > 0) item.is_on_two_hosts = false;
   }
 }
 
@@ -205,10 +208,30 @@ bool Bequest::are_apart(const Candidate& one, const Candidate& other) {
   return hosts_->are_apart(one.seat, other.seat);
 }
 
+bool Bequest::is_doomed(const Candidate& candidate) const {
+  return std::ranges::binary_search(doomed_, candidate.member.life);
+}
+
+/// True if it has no holder, too.
+bool Bequest::is_only_with_the_doomed(const Item& item) const {
+  return std::ranges::all_of(item.holders, [this](const auto* each) { return is_doomed(*each); });
+}
+
+bool Bequest::is_on_two_hosts(Item& item) {
+  const auto is_elsewhere = [&](const auto* holder) {
+    return are_apart(*item.holders.front(), *holder);
+  };
+  return item.is_on_two_hosts =
+             item.is_on_two_hosts || std::ranges::any_of(item.holders, is_elsewhere);
+}
+
 bool Bequest::is_safe(Item& item) {
-  return item.is_safe = item.is_safe || std::ranges::any_of(item.holders, [&](const auto* holder) {
-                          return are_apart(*item.holders.front(), *holder);
-                        });
+  return is_on_two_hosts(item) && !is_only_with_the_doomed(item);
+}
+
+bool Bequest::would_gain(Item& item, const Candidate& holder, bool only_last_copies) {
+  if (item.holders.empty() || (!is_doomed(holder) && is_only_with_the_doomed(item))) return true;
+  return !only_last_copies && !is_on_two_hosts(item) && are_apart(*item.holders.front(), holder);
 }
 
 void Bequest::greet(std::size_t most_at_once) {
@@ -223,7 +246,7 @@ void Bequest::greet(std::size_t most_at_once) {
 
 void Bequest::greet(Candidate& candidate) {
   if (candidate.state != Candidate::State::unasked) return;
-  std::string question = heading(Heir::Ask::look, trip_.self());
+  std::string question = heading(Heir::Ask::look, trip_.self(), doomed_);
   std::vector<std::size_t> listed;
   for (std::size_t index = 0; index < std::min(items_.size(), most_pieces); ++index) {
     append(question, Piece{items_[index].name, items_[index].image.size()});
@@ -258,8 +281,8 @@ bool Bequest::send_next_pieces(Candidate& candidate, bool only_last_copies) {
     if (sent.size() == most_pieces || question.size() >= candidate.question_bytes) break;
     Item& item = items_[index];
     const std::uint64_t has = candidate.has[index];
-    if ((has >= item.image.size() && has != unknown) || is_safe(item)) continue;
-    if (!item.holders.empty() && (only_last_copies || !are_apart(*item.holders.front(), candidate)))
+    if ((has >= item.image.size() && has != unknown) ||
+        !would_gain(item, candidate, only_last_copies))
       continue;
     Piece piece{item.name, item.image.size()};
     if (has != unknown) {

@@ -11,7 +11,8 @@
 namespace landfall::checkpoint {
 
 /// Gives images to processes that stay, until each image is on two of their hosts or nobody is left
-/// to ask. Only a process's own answer counts. All else that is known of it just saves questions.
+/// to ask. One of its holders must not be among the `Heir::doomed`. Only a process's own answer
+/// counts. All else that is known of it just saves questions.
 class Bequest {
  public:
   /// `kernels` has those of the ranks as they were last seen.
@@ -44,7 +45,7 @@ class Bequest {
     ImageName name;
     Pinned image;
     std::vector<const Candidate*> holders{};
-    bool is_safe = false;
+    bool is_on_two_hosts = false;
   };
 
   void ask_who_leaves();
@@ -56,7 +57,11 @@ class Bequest {
   void give_up_on_the_silent();
   [[nodiscard]] bool is_time_up() const;
   bool are_apart(const Candidate& one, const Candidate& other);
+  [[nodiscard]] bool is_doomed(const Candidate& candidate) const;
+  [[nodiscard]] bool is_only_with_the_doomed(const Item& item) const;
+  bool is_on_two_hosts(Item& item);
   bool is_safe(Item& item);
+  bool would_gain(Item& item, const Candidate& holder, bool only_last_copies);
   void greet(std::size_t most_at_once);
   void greet(Candidate& candidate);
   bool keep_sending();
@@ -67,6 +72,8 @@ class Bequest {
 
   Courier::Trip& trip_;
   Heir& heir_;  ///< It collects who is leaving.
+  /// `landfall retire` does not count on a process that is leaving, so later ones do not matter.
+  std::vector<std::uint64_t> doomed_ = heir_.doomed();
   Rank partner_;
   std::vector<std::uint64_t> kernels_;
   std::vector<Item> items_;

@@ -36,7 +36,8 @@ void Courier::serve_sessions(Answerer answerer) {
 
 /// A call's report comes after its answer. So one call brings a question, and a later one finds the
 /// answer waiting.
-void Courier::serve_calls(const Answerer& answerer, std::function<std::string()> list) const {
+void Courier::serve_calls(const Answerer& answerer, std::function<std::string()> list,
+                          std::function<void(std::string_view)> warn) const {
   const auto last = std::make_shared<std::map<Rank, std::pair<Tag, std::string>>>();
   auto find = [last](Rank rank, Tag tag) -> std::optional<std::string> {
     const auto found = last->find(rank);
@@ -48,9 +49,10 @@ void Courier::serve_calls(const Answerer& answerer, std::function<std::string()>
       (*last)[rank] = {tag, std::move(answer)};
     });
   };
-  node_.core().command([find, take, list = std::move(list)](protocol::Engine& engine) {
-    engine.sessions().serve_handovers({find, take, list});
-  });
+  node_.core().command(
+      [find, take, list = std::move(list), warn = std::move(warn)](protocol::Engine& engine) {
+        engine.sessions().serve_handovers({find, take, list, warn});
+      });
 }
 
 void Courier::send(Rank rank, Tag tag, std::shared_ptr<const std::string> bytes,

@@ -26,8 +26,10 @@ class Courier : public std::enable_shared_from_this<Courier> {
   /// No view has its channel, so it works after a view has ended.
   explicit Courier(const Channel& node) : node_(node.channel(first_view_channel)) {}
 
-  /// Keeps both until the node closes. `list` answers `landfall retire`.
-  void serve_calls(const Answerer& answerer, std::function<std::string()> list) const;
+  /// Keeps all three until the node closes. `list` answers `landfall retire`, and `warn` hears from
+  /// it.
+  void serve_calls(const Answerer& answerer, std::function<std::string()> list,
+                   std::function<void(std::string_view)> warn) const;
   /// The same. It is only for a job with views, since any other may use the channel itself.
   void serve_sessions(Answerer answerer);
 

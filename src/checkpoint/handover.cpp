@@ -35,8 +35,12 @@ Courier::Answerer Handover::answerer() {
 void Handover::serve() {
   std::call_once(serves_calls_, [this] {
     copies_->measure_room();
-    courier_->serve_calls(answerer(),
-                          [self = shared_from_this()] { return encode(self->heir_.inventory()); });
+    const auto self = shared_from_this();
+    courier_->serve_calls(
+        answerer(), [self] { return encode(self->heir_.inventory()); },
+        [self](std::string_view lives) {
+          self->heir_.note_doomed(std::as_bytes(std::span(lives)));
+        });
   });
 }
 

@@ -49,16 +49,32 @@ Inventory Heir::inventory() {
   const std::scoped_lock lock(mutex_);
   Inventory inventory{.saves_in_memory = !members_.empty(), .is_leaving = !is_taking_};
   for (const auto& [name, image] : copies_->images()) inventory.images.push_back(name);
+  inventory.doomed.assign(doomed_.begin(), doomed_.end());
   return inventory;
+}
+
+std::vector<std::uint64_t> Heir::doomed() {
+  const std::scoped_lock lock(mutex_);
+  return {doomed_.begin(), doomed_.end()};
+}
+
+void Heir::note_doomed(std::span<const std::byte> lives) {
+  const std::scoped_lock lock(mutex_);
+  for (; lives.size() >= sizeof(std::uint64_t); lives = lives.subspan(sizeof(std::uint64_t)))
+    doomed_.insert(wire::load<std::uint64_t>(lives));
 }
 
 void Heir::answer(Rank source, std::span<const std::byte> question, Reply reply) {
   if (question.size() < sizeof(Heading)) return;
-  const auto [ask, sender] = wire::load<Heading>(question);
+  const auto [ask, sender, doomed] = wire::load<Heading>(question);
+  question = question.subspan(sizeof(Heading));
+  if (doomed > question.size() / sizeof(std::uint64_t)) return;
+  note_doomed(question.first(doomed * sizeof(std::uint64_t)));
+  question = question.subspan(doomed * sizeof(std::uint64_t));
   const std::scoped_lock lock(mutex_);
   leavers_[source] = std::max(leavers_[source], sender);
   if (ask == Ask::take || ask == Ask::look)
-    return reply(is_taking_ ? take(ask, question.subspan(sizeof(Heading))) : list_of_leavers());
+    return reply(is_taking_ ? take(ask, question) : list_of_leavers());
 
   waiting_.erase(source);
   const bool do_all_leave = std::ranges::all_of(

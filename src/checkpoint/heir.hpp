@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,7 @@ class Heir {
   struct Heading {
     Ask ask;
     Mark sender = 0;
+    std::uint64_t doomed = 0;  ///< So many of the sender's `doomed` come next.
   };
 
   Heir(const Channel& node, std::shared_ptr<Copies> copies)
@@ -47,6 +49,11 @@ class Heir {
   [[nodiscard]] std::vector<Mark> leavers();
   [[nodiscard]] Inventory inventory();
 
+  /// The lives of the processes that `landfall retire` has asked about taking together, in rising
+  /// order. It may have counted on this one's images, so they must never be left with those alone.
+  [[nodiscard]] std::vector<std::uint64_t> doomed();
+  void note_doomed(std::span<const std::byte> lives);
+
  private:
   [[nodiscard]] std::string list_of_leavers() const;
   std::string take(Ask ask, std::span<const std::byte> pieces);
@@ -57,6 +64,7 @@ class Heir {
   std::mutex mutex_;
   std::map<Rank, Mark> members_;
   std::vector<Mark> leavers_;
+  std::set<std::uint64_t> doomed_;
   std::map<Rank, Reply> waiting_;
   bool is_taking_ = true;
   bool has_warned_ = false;

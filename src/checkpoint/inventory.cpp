@@ -1,14 +1,16 @@
 #include "checkpoint/inventory.hpp"
 
+#include "wire/handshake.hpp"
 #include "wire/layout.hpp"
 
 namespace landfall::checkpoint {
 namespace {
 
-/// The images' names follow it.
+/// The lives of the doomed follow it, and then the images' names.
 struct Header {
   std::uint32_t saves_in_memory = 0;
   std::uint32_t is_leaving = 0;
+  std::uint64_t doomed = 0;
 };
 
 }  // namespace
@@ -20,9 +22,10 @@ std::optional<Label> label_in(std::string_view note) {
 }
 
 std::string encode(const Inventory& inventory) {
-  const Header header{inventory.saves_in_memory, inventory.is_leaving};
+  const Header header{inventory.saves_in_memory, inventory.is_leaving, inventory.doomed.size()};
   std::string bytes;
   wire::append(bytes, wire::bytes_of(header));
+  wire::append(bytes, std::as_bytes(std::span(inventory.doomed)));
   wire::append(bytes, std::as_bytes(std::span(inventory.images)));
   return bytes;
 }
@@ -30,10 +33,11 @@ std::string encode(const Inventory& inventory) {
 Inventory decode_inventory(std::string_view bytes) {
   if (bytes.size() < sizeof(Header)) return {};
   const auto header = wire::load<Header>(std::as_bytes(std::span(bytes)));
-  std::vector<ImageName> images((bytes.size() - sizeof header) / sizeof(ImageName));
-  bytes.copy(reinterpret_cast<char*>(images.data()), images.size() * sizeof(ImageName),
-             sizeof header);
-  return {header.saves_in_memory != 0, header.is_leaving != 0, std::move(images)};
+  const std::string_view lives = bytes.substr(sizeof header, header.doomed * sizeof(std::uint64_t));
+  const std::string_view names = bytes.substr(sizeof header + lives.size());
+  return {header.saves_in_memory != 0, header.is_leaving != 0,
+          wire::Letter{{}, std::string(names)}.enclosed<ImageName>(),
+          wire::Letter{{}, std::string(lives)}.enclosed<std::uint64_t>()};
 }
 
 }  // namespace landfall::checkpoint

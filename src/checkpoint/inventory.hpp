@@ -20,6 +20,7 @@ struct Inventory {
   bool saves_in_memory = false;  ///< It has restored, with no folder.
   bool is_leaving = false;       ///< Nobody may count on its images.
   std::vector<ImageName> images{};
+  std::vector<std::uint64_t> doomed{};  ///< See `Heir::doomed`.
 };
 
 std::string encode(const Inventory& inventory);

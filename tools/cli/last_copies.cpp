@@ -32,10 +32,20 @@ class Census {
          const membership::Roster& going, bool are_dead)
       : job_(job), label_(label), are_dead_(are_dead) {
     for (const wire::Member& process : going) {
-      if (job.holds(process)) going_.insert(process.rank);
+      if (!job.holds(process)) continue;
+      going_.insert(process.rank);
+      doomed_.push_back(process.life);
     }
     unknown_ = going_;
+    // A process that leaves has two heirs for each image, so one that goes can do no harm.
+    if (doomed_.size() == 1) doomed_.clear();
+    std::ranges::sort(doomed_);
   }
+
+  /// A process takes these in only after it has answered.
+  [[nodiscard]] const std::vector<std::uint64_t>& doomed() const { return doomed_; }
+  /// Those that would be counted on, but had yet to hear of the `doomed`.
+  membership::Roster take_the_unwarned() { return std::exchange(unwarned_, {}); }
 
   [[nodiscard]] bool is_going(Rank rank) const { return going_.contains(rank); }
 
@@ -76,6 +86,10 @@ class Census {
         process.generation == 0 ||
         (job_.checkpoint().value().view == job_.view().number && job_.is_in_view(process));
     is_in_a_folder_ = is_in_a_folder_ || (has_saved && !inventory.saves_in_memory);
+    if (!is_going(process.rank) && !inventory.images.empty() &&
+        !std::ranges::includes(inventory.doomed, doomed_)) {
+      return unwarned_.push_back(process);
+    }
     for (const checkpoint::ImageName& image : inventory.images) {
       if (image.nonce != label_.nonce) continue;
       if (is_going(process.rank)) {
@@ -92,6 +106,8 @@ class Census {
   bool are_dead_;
   std::set<Rank> going_;
   std::set<Rank> unknown_;  ///< Those of them that may run, and have not answered.
+  std::vector<std::uint64_t> doomed_;
+  membership::Roster unwarned_;
   std::set<std::uint64_t> kept_;
   std::map<std::uint64_t, std::vector<Rank>> with_the_going_;  ///< By part.
   bool is_in_a_folder_ = false;
@@ -105,22 +121,27 @@ std::optional<std::string> object_to_retiring(bootstrap::RpcLoop& rpc, const mem
   Census census(job, *label, going, are_dead);
   if (!census.objection()) return std::nullopt;
 
-  for (const wire::Member& holder : job.holders()) {
+  const auto ask = [&](const wire::Member& holder) {
     const auto relay_at = [&](Rank rank) {
       const bool may_relay = rank != holder.rank && job.is_held(rank) && !census.is_going(rank);
       return may_relay ? std::optional(job.roster()[rank]) : std::nullopt;
     };
+    wire::Letter question{{.session = static_cast<std::uint64_t>(wire::Question::copies),
+                           .target_rank = holder.rank,
+                           .job_size = job.size(),
+                           .purpose = wire::Purpose::status}};
+    question.enclose(census.doomed());
     rpc.call_member(
-        holder,
-        {{.session = static_cast<std::uint64_t>(wire::Question::copies),
-          .target_rank = holder.rank,
-          .job_size = job.size(),
-          .purpose = wire::Purpose::status}},
+        holder, std::move(question),
         are_dead && census.is_going(holder.rank) ? time_to_deny_death : time_to_answer,
         [&census, holder](const bootstrap::Outcome& outcome) { census.take(holder, outcome); },
         membership::Relays::choose(holder, job.size(), relay_at).members);
+  };
+  std::ranges::for_each(job.holders(), ask);
+  for (const auto end = Clock::now() + time_to_answer; rpc.has_calls() && census.objection();) {
+    rpc.wait(Clock::now() + 50ms);
+    if (Clock::now() < end) std::ranges::for_each(census.take_the_unwarned(), ask);
   }
-  while (rpc.has_calls() && census.objection()) rpc.wait(Clock::now() + 50ms);
   rpc.abandon_calls();
   return census.objection();
 }

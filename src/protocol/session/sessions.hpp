@@ -77,6 +77,8 @@ class Sessions final : public Connector::Client {
     std::function<void(Rank, std::uint64_t, std::string_view question)> take;
     /// The answer to `Question::copies`.
     std::function<std::string()> list;
+    /// The report that follows that question.
+    std::function<void(std::string_view)> warn;
   };
   /// They are kept until the node begins to close.
   void serve_handovers(Handovers handovers) {

@@ -234,6 +234,10 @@ void Sessions::handle_greeted(Greeted greeted) {
   }
   if (purpose == Purpose::handover && handovers_.take && !greeted.report.empty())
     handovers_.take(greeted.theirs.sender.rank, greeted.theirs.session, greeted.report);
+  if (purpose == Purpose::status && handovers_.warn &&
+      greeted.theirs.session == static_cast<std::uint64_t>(wire::Question::copies)) {
+    handovers_.warn(greeted.report);
+  }
   if (purpose > Purpose::bulk) return;
   Peer& peer = context_.peer(greeted.mine.target_rank);
   watchlist_.attend(peer.rank());
