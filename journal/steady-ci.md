@@ -46,7 +46,7 @@ None failed for it. The 2,853 that get two were run four to a pair, with the sam
 - **Fewer cores change only the timing.** They also change what is tested. A node starts as many progress threads as
   it has cores, from two to five, so nearly every test would have run with one mover, and passed. The harness now
   asks for the threads that the tests had before. Tests that skip a check below two or three cores get four.
-  Jobs that a CTest test starts through `landfall run` do run with fewer threads than before.
+  That was not yet all: see [the independent check](#an-independent-check).
 - **Random delays always widen a race.** `OneProgram.AStrangerDeepInTheTreeEndsEveryJoin` asked for a job's status
   before its ranks had made the folder. On very crowded cores it failed 300 of 300 runs, and with `--shake` only 84,
   since the test's own thread was delayed too. Those 84 did show a second order, in which the folder was still empty.
@@ -58,3 +58,40 @@ None failed for it. The 2,853 that get two were run four to a pair, with the sam
 - **`wait4` reports a script's CPU time.** It misses the processes that die with their namespace. The first table
   took the scripts' figures from a control group. `--record` does not, so it may put a script too low.
 - **Killing the runner ends the fault scripts.** Each one's `timeout` lived on. They now run inside `isolate` too.
+
+## An independent check
+
+A model-made check, by a reviewer who had written none of the above. It ran no whole `.ci/run`, and no fresh machine.
+
+**Nothing is left out.** The runner lists the same 3,966, 3,815 and 3,685 tests as CTest does in the three builds.
+The linters get the same files as by the rules of 0.5, and each old step has its place. Every package that had been
+added to the host is in `scripts/install-packages`. The runner retries nothing. As in 0.5, `compare` in the StarPU-MPI
+scripts tries its reference run, which has no Landfall in it, three times.
+
+**Planted failures.** In a small project with a copy of the runner, these all failed the run: an assertion, a crash,
+a hang, an exit with 0 half-way, a leak, an overflow, a race, a failing or hanging fault script, a known issue's script
+with another symptom, a failing or missing step, a suite that is not built or crashes as it is listed, and SIGINT,
+SIGTERM or SIGKILL to the runner. After a remembered pass, clang-tidy noticed a changed header, a removed `NOLINT`
+and new settings. On two cores, `scripts/check` caught a break in the store's cache in 87 s.
+
+| Found | Mended by |
+|---|---|
+| Programs that a test starts had one mover in place of four | `LANDFALL_PROGRESS_THREADS=5`. The 3,227 release tests that were then run, crowded, all passed |
+| oneTBB, OpenMP, `replay`, the examples and the benchmarks size their workers by the cores. `tomography` ran one thread in place of four | Four cores for them, and so for 125 more scripts. By the table that costs 90 s on 32 cores |
+| As in 0.5, a fault script that ended with 0 before any verdict held | It is now broken |
+| A test that printed a skip and then exited half-way was skipped | It now fails |
+| `scripts/check` ran nothing for a changed program of a fault script, and failed for a folder without tests | It runs the scripts around the program, and passes such a folder |
+
+**What still differs from 0.5.**
+- A test that fills in its own `Options` and joins without `Nodes` or `Scenario` has two progress threads, not five.
+  So has one in `tests/cluster` or `tests/known_issues` that starts other programs. One with "core" in its name has four.
+- The few `replay` tests that name no number of workers start fewer.
+- A test with `PASS_REGULAR_EXPRESSION` passes if it prints its text and then dies of a signal. CTest fails it. Each such
+  test is a shell script or a compiler today.
+- Tests no longer load each other. The tests about load that were read make their own, and the known issues that
+  need userfaultfd, FUSE or a control group still show.
+- On two cores `scripts/test` needs at least 85 minutes by the table, and 18 with `--crowded`.
+
+**Holes that remain.** A suite that lists no test and exits with 0 goes unnoticed, as under CTest. So does an exit
+half-way, if a child process has just printed a whole run of its own. Killing the runner leaves the children of a
+step in `.ci/steps` running, since those have no namespace.
