@@ -336,6 +336,7 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [What a run may save over](what-a-run-may-save-over.md)
 - [Rounds of verdicts](rounds-of-verdicts.md), and [only a majority](only-a-majority.md)
 - [Only the program's code needs a worker](only-the-programs-code-needs-a-worker.md), and [small adapters](small-adapters.md)
+- [Making CI steady, and the edit loop short](steady-ci.md)
 - [Measuring a fat rank](fat-rank.md)
 
 ## The fixes of 0.5

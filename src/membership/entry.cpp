@@ -11,7 +11,8 @@ namespace landfall::membership {
 namespace {
 
 constexpr std::array<char, 4> magic{'L', 'F', 'L', 'G'};
-constexpr std::uint16_t format_version = 1;
+/// Version 1 has the same layout. It left the program and the `Deaths` empty, which means unknown.
+constexpr std::uint16_t format_version = 2;
 constexpr Entry::Kind last_kind = Entry::Kind::abort;
 
 /// The members, the text and a checksum of all three follow it.
@@ -37,9 +38,10 @@ Entry take_entry(std::string_view& bytes, std::string_view source) {
   require(bytes.size() >= sizeof(Header));
   const auto header = wire::load<Header>(bytes_in(bytes));
   require(header.magic == magic);
-  if (header.version != format_version || header.kind > last_kind) {
-    bootstrap::give_up("{} was written by another release (log format {}, and this one reads {})",
-                       source, header.version, format_version);
+  if (header.version == 0 || header.version > format_version || header.kind > last_kind) {
+    bootstrap::give_up(
+        "{} was written by another release (log format {}, and this one reads up to {})", source,
+        header.version, format_version);
   }
   const std::size_t member_bytes = header.member_count * sizeof(wire::Member);
   const std::size_t end = sizeof header + member_bytes + header.text_bytes;

@@ -112,15 +112,22 @@ TEST_F(Suspicions, CountOneFaultOnceAndEndAtACommit) {
   EXPECT_THAT(retired_after(6s, 0, 1), IsEmpty());
 }
 
-TEST(LogFormat, Version1StaysAsItIs) {
-  const std::string stored = absl::HexStringToBytes(
-      "4c464c470100020001000000030000000700000000000000"
-      "eb030000000000000100000002000000000000000000000000000000000000000000010000000000"
-      "000000000000000000000000000000000000000000000000"
-      "776879788d2159");
+TEST(LogFormat, Version2StaysAsItIsAndVersion1ReadsAsTheSameEntry) {
+  const auto stored = [](const std::string& version, const std::string& checksum) {
+    return absl::HexStringToBytes(
+        "4c464c47" + version +
+        "020001000000030000000700000000000000"
+        "eb030000000000000100000002000000000000000000000000000000000000000000010000000000"
+        "000000000000000000000000000000000000000000000000"
+        "776879" +
+        checksum);
+  };
+  const std::string first = stored("0100", "788d2159");
+  const std::string second = stored("0200", "01b9fc4d");
   const Entry entry{Kind::replace, {process(2, 1)}, 7, "why"};
-  EXPECT_EQ(absl::BytesToHexString(encode(entry)), absl::BytesToHexString(stored));
-  EXPECT_EQ(encode(decode(stored + stored, "here").at(1)), stored);
+  EXPECT_EQ(absl::BytesToHexString(encode(entry)), absl::BytesToHexString(second));
+  EXPECT_EQ(encode(decode(first + second, "here").at(1)), second);
+  EXPECT_EQ(encode(decode(second + first, "here").at(1)), second);
 }
 
 TEST(LogFormat, RefusesAnyDamageAndNamesAnotherVersion) {
