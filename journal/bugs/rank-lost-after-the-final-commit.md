@@ -17,8 +17,11 @@ kill, a retirement or a lost host after it. A restart then exited with 0 from in
   end was then put down to the later stage, whose views excused it. It now goes to the stage that
   the process was in.
 
-**Cost.** A script that loses a host between two stages fails, where it used to go on. The launcher
-cannot tell whether the first stage's program had ended.
+The first form of the fix also failed a script that was killed between two stages, which four old scripts forbid. A
+program now leaves a note as it exits with 0, and a script that is killed after that note is restarted as before.
+
+**Cost.** A script that loses its host between two stages fails, where it used to go on, since the note is lost with the
+host. So does a script of one rank, which leaves no notes, and one that runs its finished stage again.
 
 **Tests.** `JobStatus.IsZeroOnlyIfEveryFailureWasMadeUpFor`, `Recovering.FailsIfARankIsKilledAfterTheFinalCommit`,
 `Recovering.FailsAScriptThatIsKilledAfterAStagesFinalCommit`, `launcher/rank_lost_after_the_final_commit` and

@@ -22,6 +22,12 @@ std::atomic<std::uint64_t> own_life = 0;
 std::atomic<unsigned> own_sum = 0;
 std::atomic<pid_t> own_process = 0;
 
+unsigned one_digit(unsigned sum) {
+  const Notes notes{sum};
+  if (notes.has(Note::aborted)) return sum & ~static_cast<unsigned>(Note::succeeded);
+  return notes.has(Note::succeeded) ? sum & ~static_cast<unsigned>(Note::lost_a_peer) : sum;
+}
+
 void write_notes() {
   if (path == nullptr) return;
   const os::Descriptor file(::open(path, O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
@@ -30,8 +36,8 @@ void write_notes() {
   for (unsigned written = ~0U; written != own_sum;) {
     written = own_sum;
     std::array<char, 32> text{};
-    const auto filled = fmt::format_to_n(text.data(), text.size(), "{}{:016x}\n{:<10}\n", written,
-                                         own_life.load(), own_process.load());
+    const auto filled = fmt::format_to_n(text.data(), text.size(), "{}{:016x}\n{:<10}\n",
+                                         one_digit(written), own_life.load(), own_process.load());
     std::ignore = ::pwrite(file.get(), text.data(), filled.size, 0);
   }
 }

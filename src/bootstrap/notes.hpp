@@ -16,6 +16,7 @@ enum class Note : std::uint8_t {
   joined = 1,       ///< A job of several ranks.
   lost_a_peer = 2,  ///< An operation has failed because of another rank.
   aborted = 4,
+  succeeded = 8,  ///< It is exiting with 0. That hides `lost_a_peer`, and `aborted` hides it.
 };
 
 struct Notes {

@@ -12,6 +12,7 @@
 #include <thread>
 #include <vector>
 
+#include "bootstrap/notes.hpp"
 #include "node/abort.hpp"
 #include "node/core.hpp"
 #include "node/exit_turn.hpp"
@@ -178,6 +179,7 @@ void end_nodes(bool is_failing) {
   if (must_fail) exit_now(LANDFALL_EXIT_UNHEARD_FAILURE);
   // Otherwise the keeper would take an exit from inside a turn for a crash.
   for (const auto& core : living) core->views.stop();
+  bootstrap::leave_note(bootstrap::Note::succeeded);
 }
 
 bool has_joined() {

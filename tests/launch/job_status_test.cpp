@@ -69,6 +69,7 @@ class Story {
       if (word == "restarted") ending.remedy = Remedy::restarted;
       if (word == "left-out") ending.remedy = Remedy::left_out;
       if (word == "host-lost") ending.cause = Cause::host_lost;
+      if (word == "after-its-program") ending.notes = bootstrap::Notes::parse("9");
       if (word == "owes-output") ending.owes_output = true;
       if (word == "retired") ending.cause = Cause::retired;
       if (word == "by-launcher") ending.cause = Cause::launcher;
@@ -119,6 +120,10 @@ TEST(JobStatus, IsZeroOnlyIfEveryFailureWasMadeUpFor) {
       {255, "stage, view, done, stage, view, exit 1 255 host-lost owes-output left-out, view"},
       {1, "join, view, done, exit 1 1 retired left-out"},
       {137, "stage, view, done, exit 1 137 restarted"},
+      {0, "stage, view, done, exit 1 137 after-its-program restarted"},
+      {3, "stage, view, done, exit 1 3 after-its-program restarted"},
+      {137, "stage, view, done, exit 1 137 after-its-program left-out, stage, view, done"},
+      {137, "join, view, done, exit 1 137 after-its-program restarted"},
       {137, "stage, view, done, exit 1 137 left-out, stage, view, done"},
       {1, "stage, view, done, retire 1, stage, view, exit 1 1 retired left-out, done"},
       {0, "stage, view, retire 1, view, done, stage, view, exit 1 1 retired left-out, done"},

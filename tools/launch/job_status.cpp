@@ -30,6 +30,12 @@ bool was_finished_with(const Job& stage, Rank rank) {
   return stage.is_done() && !stage.workers().empty() && !stage.workers()[rank].is_vacancy();
 }
 
+/// Whether only a script was killed, after the stage's program had exited with 0.
+bool came_between_stages(const Ending& ending, const Job& stage) {
+  return ending.notes.has(Note::succeeded) && !ending.is_own_failure() &&
+         may_be_part_of_a_script(stage);
+}
+
 bool has_always_lacked(const Job& stage, Rank rank) {
   return stage.founders()[rank].is_vacancy() &&
          stage.roster()[rank].generation == stage.founders()[rank].generation;
@@ -61,8 +67,9 @@ bool is_made_up_for(const Ending& ending, const History& log) {
   const Job& stage = log.jobs()[*ending.stage];
   if (is_missed_by_a_later_stage(ending.rank, *ending.stage, log)) return false;
   if (went_on_without(ending, stage)) return true;
-  // The process may have had results to write, and no checkpoint is left to make them again.
-  if (stage.is_done() || !was_restarted) return false;
+  if (!was_restarted) return false;
+  // A program may have had results to write, and no checkpoint is left to make them again.
+  if (stage.is_done()) return came_between_stages(ending, stage);
   // Without views, only a script itself knows whether it had finished a stage that it skips.
   return stage.roster()[ending.rank].generation > ending.generation ||
          has_begun_a_later_stage(ending.rank, *ending.stage, log) ||
@@ -139,7 +146,7 @@ bool is_beyond_remedy(const Ending& ending, const History& log) {
   if (log.abort() || ending.notes.has(Note::aborted)) return true;
   if (!ending.stage || *ending.stage >= log.jobs().size()) return false;
   const Job& stage = log.jobs()[*ending.stage];
-  return stage.is_done() && !went_on_without(ending, stage);
+  return stage.is_done() && !went_on_without(ending, stage) && !came_between_stages(ending, stage);
 }
 
 JobStatus status_of(std::span<const Ending> endings, const History& log, const Demands& demands) {

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test of V8 and I12. Rank 0 is killed during the first of two stages, and moves to the spare host. The
-# second stage must run. If it is killed between them, it may have had results to write, so the job must fail.
+# second stage must run. If it is killed between them and runs the first again, its join must say why it fails.
 source "$(dirname "$0")/lib.sh"
 chain graph.csv 3 300
 two_stages
@@ -28,5 +28,5 @@ control && holds "both stages ran"
 
 touch hold
 kill_rank_0_after '^\[0\] has done stage one'
-((code == 137)) || bug "status $code after a kill between the stages"
-holds "both stages ran after a kill in the first, and a kill between them failed the job"
+((code != 0)) && grep -q "lost after the job's final commit" out || bug "status $code after a kill between the stages"
+holds "both stages ran after a kill in the first, and a finished stage was not run again"
