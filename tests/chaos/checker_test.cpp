@@ -406,6 +406,22 @@ TEST_F(Checker, OneBadLinkEvictsARankElsewhere) {
   breaks("healthy_pair");
 }
 
+TEST_F(Checker, AMinorityLosesAPeerForAnotherReason) {
+  start(3, 0);
+  for (const Rank rank : {2, 3}) fault(Kind::stop, rank, 10, 22);
+  apart(0, 1, 18, 23, 0, "rank 0 hears no majority of the job");
+  passes();
+  apart(1, 0, 17, 23, 0, "no answer for 7.7 s");
+  breaks("healthy_pair");
+}
+
+TEST_F(Checker, AMajorityTakesItselfForAMinority) {
+  start(3, 0);
+  fault(Kind::stop, 3, 10, 22);
+  apart(0, 1, 18, 23, 0, "rank 0 hears no majority of the job");
+  breaks("healthy_pair");
+}
+
 TEST_F(Checker, ResetOrCorruptionLosesAPeer) {
   fault(Kind::reset, 0, 10, 10.1);
   fault(Kind::corrupt, 1, 10, 12);

@@ -67,8 +67,10 @@ class Story {
   }
 
   /// A loss, and the readmission that ends it.
-  void apart(std::size_t process, Rank peer, double from, double to, unsigned generation = 0) {
+  void apart(std::size_t process, Rank peer, double from, double to, unsigned generation = 0,
+             std::string_view cause = {}) {
     note(process, Happening::lost, peer, from);
+    std::ranges::copy(cause, processes_[process].notes.back().cause.begin());
     note(process, Happening::readmitted, peer, to, generation);
   }
 

@@ -118,19 +118,29 @@ TEST_P(HeavyAllToAll, OfBlocksOnThreeHundredRanks) {
 }
 
 /// Each rank trades with a partner on its own side, and with one that ends up beyond the cut.
-void cut_off_a_quarter(Rank ranks) {
+/// If the job `has_a_log`, only the larger side goes on.
+void cut_off_a_quarter(Rank ranks, bool has_a_log) {
   const Rank quarter = ranks / 4;
   const std::vector<std::size_t> sizes{512 * kib, 4 * kib, 0};
   Scenario job({.ranks = ranks, .own_networks = true});
   job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
-    const Node node = Node::join(without_a_log(job, options), queue);
+    const Node node = Node::join(has_a_log ? options : without_a_log(job, options), queue);
     const bool cut_off = node.rank() < quarter;
     std::vector<Transfer> doomed;
     for (Rank peer = cut_off ? quarter : 0; peer < (cut_off ? ranks : quarter); ++peer) {
       doomed.push_back(receive(node, peer, never_sent, 0));
     }
     const std::jthread beside([&] {
-      EXPECT_NO_THROW(trade_until_enough(job, node.channel(1), node.rank() ^ 1U, sizes));
+      const auto trade = [&] { trade_until_enough(job, node.channel(1), node.rank() ^ 1U, sizes); };
+      if (has_a_log && cut_off) {
+        EXPECT_ANY_THROW(trade());
+        EXPECT_GT(job.since_fault(), 5s);
+        // It trades until its lease ends, and the last post has 10 s of its own.
+        EXPECT_LT(job.since_fault(), 7700ms + 10s);
+        job.mark("stopped");
+      } else {
+        EXPECT_NO_THROW(trade());
+      }
     });
     const Rank across = (node.rank() + quarter) % (2 * quarter);
     for (std::uint32_t round = 0; node.rank() < 2 * quarter; ++round) {
@@ -146,15 +156,27 @@ void cut_off_a_quarter(Rank ranks) {
   job.await("loaded", 2 * quarter);
   job.cut_both_ways(ranks_between(0, quarter), ranks_between(quarter, ranks));
   job.await("noticed", ranks);
+  if (has_a_log) job.await("stopped", quarter);
   await_more_rounds(job);
   job.mark("enough");
 }
 
-TEST(Partition, OfAQuarterUnderLoadFailsOnlyWhatCrossesIt) { cut_off_a_quarter(16); }
+TEST(Partition, OfAQuarterUnderLoadFailsOnlyWhatCrossesIt) {
+  cut_off_a_quarter(16, /*has_a_log=*/false);
+}
+
+TEST(Partition, OfAQuarterUnderLoadStopsOnlyThatQuarterOfAJobWithALog) {
+  cut_off_a_quarter(16, /*has_a_log=*/true);
+}
 
 TEST(HeavyPartition, OfAQuarterOfManyRanks) {
   SKIP_UNLESS_MACHINE_HAS(16, 8);
-  cut_off_a_quarter(128);
+  cut_off_a_quarter(128, /*has_a_log=*/false);
+}
+
+TEST(HeavyPartition, OfAQuarterOfManyRanksWithALog) {
+  SKIP_UNLESS_MACHINE_HAS(16, 8);
+  cut_off_a_quarter(128, /*has_a_log=*/true);
 }
 
 /// Those that wait for the rank have never spoken to it, and nobody who has is left to tell them.

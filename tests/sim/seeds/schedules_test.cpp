@@ -71,7 +71,7 @@ INSTANTIATE_TEST_SUITE_P(Heavy, LargeSchedules,
                          testing::Values(15, 7023, 7069, 7125, 7132, 7134, 7167, 7194, 7'000'094));
 
 TEST(SchedulesOfViews, KeepEveryPromise) {
-  for (int seed = 1; seed <= 200; ++seed) expect_sound(seed, Scale::views);
+  for (int seed = 1; seed <= 225; ++seed) expect_sound(seed, Scale::views);
 }
 
 TEST(SchedulesOfBlame, RetireOnlyTheSmallerSide) {

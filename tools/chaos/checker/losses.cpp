@@ -17,8 +17,10 @@ bool follows_a_fault(const Inquiry& inquiry, const Life& life, const Note& loss,
   });
 }
 
-/// Only a majority goes on, so the rest lose each other too.
+/// Only a majority goes on, so the rest lose each other too, but for that reason alone.
 bool follows_the_loss_of_a_majority(const Inquiry& inquiry, const Life& life, const Note& loss) {
+  if (std::string_view(loss.cause.data()).find("hears no majority") == std::string_view::npos)
+    return false;
   const Rank size = inquiry.history.lives.back().rank + 1;
   Rank apart = 0;
   for (Rank other = 0; other < size; ++other)
