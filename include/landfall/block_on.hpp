@@ -37,7 +37,7 @@ struct Answer {
 /// wait. Other threads also wait for the earlier callbacks of a queue that keeps their order.
 template <typename Result = Completion, typename Post>
 Result block_on(Post post) {
-  detail::InboxWait wait;
+  InboxWait wait;
   detail::Answer<Result> answer{.promise = {}, .token = wait.take_token()};
   std::future<Result> future = answer.promise.get_future();
   post(detail::Waking(std::this_thread::get_id(), std::move(answer)));

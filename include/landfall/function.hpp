@@ -152,7 +152,7 @@ class Function<void(Args...)> {
   template <typename F>
   static constexpr Methods methods_of{
       [](void* self, Args&&... args) {
-        detail::TaskGroups::call(*static_cast<F*>(self), std::forward<Args>(args)...);
+        TaskGroups::call(*static_cast<F*>(self), std::forward<Args>(args)...);
       },
       [](void* self, void* target) {
         if (target != nullptr) ::new (target) F(std::move(*static_cast<F*>(self)));

@@ -4,7 +4,7 @@
 
 #include "landfall/api.h"
 
-namespace landfall::detail {
+namespace landfall {
 
 /// While it lives, each callback that its thread calls waits for the tasks that it has created. It
 /// is for a runtime whose tasks refer to their creator's variables, as OpenMP's do. The ready queue
@@ -52,4 +52,4 @@ class LANDFALL_API TaskGroups {
   const TaskGroups* outer_ = std::exchange(innermost_, this);
 };
 
-}  // namespace landfall::detail
+}  // namespace landfall

@@ -4,7 +4,7 @@
 
 #include "landfall/ready_queue.hpp"
 
-namespace landfall::detail {
+namespace landfall {
 
 /// Jobs that only one thread may run, and that it runs while it is in `block_on`.
 class ThreadInbox;
@@ -27,4 +27,4 @@ class LANDFALL_API InboxWait {
   std::weak_ptr<void> token_;
 };
 
-}  // namespace landfall::detail
+}  // namespace landfall

@@ -62,7 +62,7 @@ Callback to_callback(landfall_callback callback, void* context) {
   if (callback == nullptr) return {};
   return [callback, context](const Completion& done) {
     const landfall_completion view = view_of(done);
-    detail::TaskGroups::call(callback, context, &view);
+    TaskGroups::call(callback, context, &view);
   };
 }
 

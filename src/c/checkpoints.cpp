@@ -26,7 +26,7 @@ void hand_over(landfall_restore_callback callback, void* context, Restored resto
                                  restored.step, blocks.data(), blocks.size()};
   const Completion done{.error = std::move(restored.error)};
   const landfall_completion completion = view_of(done);
-  detail::TaskGroups::call(callback, context, &completion, &result);
+  TaskGroups::call(callback, context, &completion, &result);
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ PeerEventHandler to_event_handler(landfall_event_handler handler, void* context)
   return [=](const PeerEvent& event) {
     const landfall_peer_event view{static_cast<landfall_event_kind>(event.kind), event.peer,
                                    event.generation, event.cause.c_str()};
-    detail::TaskGroups::call(handler, context, &view);
+    TaskGroups::call(handler, context, &view);
   };
 }
 
@@ -82,7 +82,7 @@ landfall_code landfall_inspect(const landfall_node* node, landfall_format format
     unwrap(node).inspect([=](const Snapshot& snapshot) {
       const std::string text =
           format == landfall_json ? to_json(snapshot) : to_prometheus(snapshot);
-      detail::TaskGroups::call(handler, context, text.c_str());
+      TaskGroups::call(handler, context, text.c_str());
     });
   });
 }

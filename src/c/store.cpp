@@ -20,7 +20,7 @@ Store::GetAllCallback to_get_callback(landfall_get_callback callback, void* cont
       return holding(landfall_pinned{block.data(), block.size(), {}}, block);
     });
     const landfall_completion view = view_of(done);
-    detail::TaskGroups::call(callback, context, &view, views.data(), blocks.size());
+    TaskGroups::call(callback, context, &view, views.data(), blocks.size());
   };
 }
 

@@ -37,7 +37,7 @@ landfall_code landfall_next_view(const landfall_node* node, landfall_view_handle
     unwrap(node).next_view([=](NextView next) {
       const Completion done{std::move(next.error)};
       const landfall_completion result = view_of(done);
-      detail::TaskGroups::call(handler, context, &result, wrap(next.view));
+      TaskGroups::call(handler, context, &result, wrap(next.view));
     });
   });
 }

@@ -1,7 +1,7 @@
 #include "landfall/task_groups.hpp"
 
-namespace landfall::detail {
+namespace landfall {
 
 constinit thread_local const TaskGroups* TaskGroups::innermost_ = nullptr;
 
-}  // namespace landfall::detail
+}  // namespace landfall

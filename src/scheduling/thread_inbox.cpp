@@ -7,7 +7,7 @@
 
 #include "landfall/job_stack.hpp"
 
-namespace landfall::detail {
+namespace landfall {
 
 class ThreadInbox final : public ReadyQueue, public std::enable_shared_from_this<ThreadInbox> {
  public:
@@ -82,4 +82,4 @@ void InboxWait::run_jobs() const {
   inbox_->run_what_has_come();
 }
 
-}  // namespace landfall::detail
+}  // namespace landfall

@@ -111,7 +111,6 @@ class Team final : public ReadyQueue, public std::enable_shared_from_this<Team> 
 
  private:
   using Stage = RegionJobs::Stage;
-  using TaskGroups = landfall::detail::TaskGroups;
 
   static constexpr std::chrono::milliseconds first_retry{1};
   static constexpr std::chrono::milliseconds longest_retry{32};
@@ -212,7 +211,7 @@ class Team final : public ReadyQueue, public std::enable_shared_from_this<Team> 
   std::mutex cores_mutex_;
   std::vector<unsigned> cores_;
 
-  std::shared_ptr<ReadyQueue> owner_ = landfall::detail::this_threads_inbox();
+  std::shared_ptr<ReadyQueue> owner_ = this_threads_inbox();
   std::atomic<bool> is_owner_told_{false};
   std::atomic<bool> has_lost_its_queue_{false};
   landfall::detail::StallWarning warning_{
