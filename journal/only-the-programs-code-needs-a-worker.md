@@ -59,7 +59,7 @@ design would have made this a silent data race.
 
 A program's own queue promises nothing, and so [counts as keeping order](bugs/block-on-passes-a-plain-queue.md)
 unless it has several workers. Its workers are not known unless it overrides `has_worker`. A thread
-that has not run its last callback counts as none, since a hang that 0.5 had too is better than a race.
+that is not inside a callback counts as none, since a hang that 0.5 had too is better than a race.
 
 A drain used to wait until a collective's callback had started. It now waits until that is queued.
 The hold is ended by whichever comes first of the pusher and the callback, because a callback that

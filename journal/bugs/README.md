@@ -621,6 +621,7 @@ names, so search the whole page too.
 - [A program that trapped underflow got SIGFPE from the library](152-floating-point-traps.md)
 - [Open offers took more memory than they were charged](160-open-offers.md)
 - [A thread that waited in a node with a priority ran no callbacks](adapters-10-onetbb-priority-node.md)
+- [`block_on` took a thread that had once helped for a worker](block-on-takes-a-helper-for-a-worker.md)
 - [A dropped `Pending` swallowed its failure](core-07-dropped-pending.md)
 - [A handler that chained as documented was killed](core-10-chained-handler-killed.md)
 - [A handler that was put back broke the guard](core-11-handler-put-back.md)

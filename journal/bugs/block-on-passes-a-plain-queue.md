@@ -8,7 +8,7 @@ callbacks add to a sum. It waited for a drain with `block_on`, and printed the s
 no.
 
 **Fix.** A queue may owe one unless it has two workers or more. A node puts a `WatchedQueue` in front of
-one that cannot tell, which wraps the first and last job of each batch. So a wait still needs no worker
+one that cannot tell, which wraps the jobs of each batch. So a wait still needs no worker
 once the earlier callbacks have returned, nor inside a callback. Landfall's own queues all answer for
 themselves, and pay nothing.
 

@@ -35,6 +35,7 @@ class OrderedQueue::Strand final : public Job,
     runner_.store(std::this_thread::get_id(), std::memory_order_relaxed);
     const std::size_t seen = pushes_.load();
     waiting_.take().run_all();
+    runner_.store({}, std::memory_order_relaxed);
     detail::hand_over_at(this);
     if (pushes_.fetch_sub(seen) != seen) schedule(std::move(self));
   }
@@ -48,7 +49,8 @@ class OrderedQueue::Strand final : public Job,
   std::shared_ptr<ReadyQueue> workers_;
   JobStack waiting_;
   std::atomic<std::size_t> pushes_{0};
-  /// The thread that ran it last, which is a worker even if the queue below does not say so.
+  /// The thread that is running it. Afterwards only the queue below can tell whether that is a
+  /// worker, since the program's own threads may help for a while.
   std::atomic<std::thread::id> runner_;
   std::shared_ptr<Strand> self_;  // Queued callbacks still run after the adapter is destroyed.
 };

@@ -3,30 +3,63 @@
 #include <atomic>
 #include <new>
 #include <utility>
+#include <vector>
 
 namespace landfall::scheduling {
 namespace {
 
 /// Jobs may outlive the node, and so share only this.
 struct Progress {
-  std::atomic<std::size_t> unreturned{0};
-  std::atomic<std::thread::id> last_worker;
+  std::atomic<std::size_t> unreturned{0};  ///< Batches.
+  /// A thread that is inside a job. One that has left may be the program's own, which only helped.
+  std::atomic<std::thread::id> runner;
 };
 
-class WatchedJob final : public Job {
+/// It frees itself when its last job has returned.
+class WatchedBatch {
  public:
-  WatchedJob(Job& job, std::shared_ptr<Progress> progress)
-      : job_(job), progress_(std::move(progress)) {}
+  /// Without memory the jobs count as owed for good, which can only make a wait need a worker.
+  static Batch watch(Batch jobs, const std::shared_ptr<Progress>& progress) {
+    if (jobs.empty()) return jobs;
+    ++progress->unreturned;
+    WatchedBatch* batch = nullptr;
+    try {
+      batch = new WatchedBatch(jobs.size(), progress);
+    } catch (const std::bad_alloc&) {
+      return jobs;
+    }
+    Batch watched;
+    for (Part& part : batch->parts_) {
+      part.whole = batch;
+      part.job = jobs.pop();
+      watched.push(&part);
+    }
+    return watched;
+  }
 
-  void run() noexcept override {
-    progress_->last_worker = std::this_thread::get_id();
-    job_.run();
+ private:
+  struct Part final : Job {
+    void run() noexcept override { whole->run(*job); }
+
+    WatchedBatch* whole = nullptr;
+    Job* job = nullptr;
+  };
+
+  WatchedBatch(std::size_t size, std::shared_ptr<Progress> progress)
+      : parts_(size), unreturned_(size), progress_(std::move(progress)) {}
+
+  void run(Job& job) {
+    std::thread::id self = std::this_thread::get_id();
+    progress_->runner.store(self, std::memory_order_relaxed);
+    job.run();
+    progress_->runner.compare_exchange_strong(self, {}, std::memory_order_relaxed);
+    if (--unreturned_ > 0) return;
     --progress_->unreturned;
     delete this;
   }
 
- private:
-  Job& job_;
+  std::vector<Part> parts_;
+  std::atomic<std::size_t> unreturned_;
   std::shared_ptr<Progress> progress_;
 };
 
@@ -34,19 +67,16 @@ class WatchedQueue final : public ReadyQueue {
  public:
   explicit WatchedQueue(std::shared_ptr<ReadyQueue> queue) : queue_(std::move(queue)) {}
 
-  /// Where order matters, a batch's first job shows who runs it, and its last that all have run.
   void push(Batch batch) noexcept override {
-    Batch watched;
-    while (Job* const job = batch.pop())
-      watched.push(watched.empty() || batch.empty() ? watch(*job) : job);
-    std::shared_ptr(queue_)->push(std::move(watched));  // A job may destroy this object.
+    const std::shared_ptr<ReadyQueue> queue = queue_;  // A job may destroy this object.
+    queue->push(WatchedBatch::watch(std::move(batch), progress_));
   }
 
   [[nodiscard]] bool owes_callbacks_in_order() const noexcept override {
     return progress_->unreturned > 0 && queue_->owes_callbacks_in_order();
   }
   [[nodiscard]] bool has_worker(std::thread::id thread) const noexcept override {
-    return progress_->last_worker.load() == thread || queue_->has_worker(thread);
+    return progress_->runner.load() == thread || queue_->has_worker(thread);
   }
 
   [[nodiscard]] std::size_t backlog() const noexcept override { return queue_->backlog(); }
@@ -56,13 +86,6 @@ class WatchedQueue final : public ReadyQueue {
   }
 
  private:
-  /// Without memory the job counts as owed for good, which can only make a wait need a worker.
-  Job* watch(Job& job) {
-    ++progress_->unreturned;
-    Job* const watched = new (std::nothrow) WatchedJob(job, progress_);
-    return watched != nullptr ? watched : &job;
-  }
-
   std::shared_ptr<ReadyQueue> queue_;
   std::shared_ptr<Progress> progress_ = std::make_shared<Progress>();
 };

@@ -172,6 +172,35 @@ TEST(BlockOn, WaitsForEarlierCallbacksWhereTheQueueKeepsTheirOrder) {
   }
 }
 
+TEST(BlockOn, WaitsForEarlierCallbacksOnAThreadThatHasHelpedToRunSome) {
+  for (const bool is_ordered : {true, false}) {
+    Gate gate;
+    struct Helped final : ReadyQueue {
+      explicit Helped(Gate& own) : gate(own) {}
+      void push(Batch batch) noexcept override { gate.push(std::move(batch)); }
+      Gate& gate;
+    } plain(gate);
+    OrderedQueue ordered(gate);
+    const Node node = Node::join({}, is_ordered ? static_cast<ReadyQueue&>(ordered) : plain);
+    std::atomic<int> returned = 0;
+    const auto queue_a_callback = [&] {
+      node.barrier([&](const Completion&) { ++returned; });
+      ASSERT_TRUE(gate.comes_to_hold(1));
+    };
+    gate.shut();
+    queue_a_callback();
+    Gate::run(gate.take());
+    queue_a_callback();
+    const std::jthread slow_worker([&] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(200));
+      Gate::run(gate.take());
+      Gate::run(gate.open());
+    });
+    block_on_success([&](auto then) { node.drain(std::move(then)); });
+    EXPECT_EQ(returned, 2) << is_ordered;
+  }
+}
+
 TEST(BlockOn, ReturnsOnlyOnceEarlierCompletionsAreQueued) {
   Gate gate;
   gate.shut();
