@@ -32,6 +32,7 @@ constexpr auto time_for_output = 1s;
 constexpr auto log_period = 100ms;
 /// A job that is ending waits so long for a job folder that does not answer.
 constexpr auto time_for_the_log = 3s;
+constexpr auto time_to_end_together = 500ms;
 constexpr auto stop_period = 1s;
 /// The ranks that fail after these most likely do so because of them.
 constexpr unsigned failures_named = 8;
@@ -378,8 +379,16 @@ class Supervisor {
       see_to_deadlines();
       retire();
     }
-    // Only a replacement, or a view after a failure, has to know of these.
-    if (recovery_.is_on()) log_->finish(finished);
+    enter_the_finished(finished);
+  }
+
+  /// A recovery has to know of them at once. So, before their leases end, do the ranks that work
+  /// on, which may have heard of no close. The wait spares the log in a job that ends together.
+  void enter_the_finished(const std::vector<Rank>& finished) {
+    if (unentered_.empty()) unentered_since_ = Clock::now();
+    std::ranges::copy(finished, std::back_inserter(unentered_));
+    if (recovery_.is_on() || Clock::now() - unentered_since_ >= time_to_end_together)
+      log_->finish(std::exchange(unentered_, {}));
   }
 
   /// False if the new process cannot start.
@@ -541,6 +550,8 @@ class Supervisor {
   std::optional<EndWatch> end_watch_;
   std::set<Rank> live_;
   std::set<Rank> left_out_;
+  std::vector<Rank> unentered_;  ///< They have exited with 0, and the log does not say so yet.
+  Clock::time_point unentered_since_;
   std::vector<Ending> endings_;
   Phase phase_ = Phase::running;
   std::optional<Clock::time_point> deadline_;
