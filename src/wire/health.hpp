@@ -16,8 +16,8 @@ struct Heartbeat {
   std::uint64_t held_ns = 0;   ///< From reading that stamp until writing this one.
   Rank first_rank = 0;
   std::uint32_t wants_reply = 0;
-  std::uint64_t shortest_timeout_ns = 0;  ///< The least `peer_timeout` that it has heard of.
-  std::uint64_t longest_timeout_ns = 0;   ///< And the greatest.
+  std::uint32_t shortest_timeout_ms = 0;  ///< The least `peer_timeout` that it has heard of.
+  std::uint32_t longest_timeout_ms = 0;   ///< And the greatest.
 };
 
 /// The age of the newest proof that a rank was running, and in the top bit whether it has begun to
@@ -69,7 +69,7 @@ struct Arrivals {
 
 static_assert(Packed<Arrivals> && sizeof(Arrivals) == 24);
 static_assert(Packed<TileTrouble> && sizeof(TileTrouble) == 8);
-static_assert(Packed<Heartbeat> && sizeof(Heartbeat) == 48);
+static_assert(Packed<Heartbeat> && sizeof(Heartbeat) == 40);
 static_assert(Packed<Notice> && sizeof(Notice) == 40);
 
 }  // namespace landfall::wire

@@ -207,7 +207,7 @@ class Duel {
       if (script_.one_in(2)) add(script_.mostly(wire::TileTrouble{}));
     } else {
       add(wire::Heartbeat{value(), value(), value(), script_.below(8) / 7, script_.below(2),
-                          script_.one_in(4) ? value() : 0});
+                          static_cast<std::uint32_t>(script_.one_in(4) ? value() : 0)});
       for (unsigned i = 0; i < job_size; ++i) add(static_cast<std::uint16_t>(value()));
     }
     if (script_.below(16) == 15) payload.resize(script_.below(payload.size()));

@@ -12,10 +12,13 @@ using wire::FrameType;
 constexpr Rank ages_in_a_frame = 4096;
 constexpr std::size_t members_in_a_frame = 256;
 constexpr std::size_t most_unechoed_stamps = 64;
-/// Sums of times must not overflow.
-constexpr Duration longest_believed_timeout = std::chrono::years(10);
 
 std::uint64_t in_ns(Duration duration) { return std::chrono::nanoseconds(duration).count(); }
+
+/// It stops at 49 days.
+std::uint32_t in_ms(Duration timeout) {
+  return static_cast<std::uint32_t>(std::min<std::uint64_t>(timeout / 1ms, UINT32_MAX));
+}
 
 /// Ages round up, so that a proof which goes round in a circle only ever gets older.
 Age age_of(Time proof, Time now) {
@@ -86,8 +89,8 @@ void Gossip::write_heartbeat(Conversation& conversation, Time now,
                             .echo_ns = conversation.their_stamp,
                             .held_ns = in_ns(now - conversation.their_stamp_read_at),
                             .wants_reply = std::exchange(conversation.wants_reply, false) ? 1U : 0U,
-                            .shortest_timeout_ns = in_ns(shortest_timeout_),
-                            .longest_timeout_ns = in_ns(longest_timeout_)};
+                            .shortest_timeout_ms = in_ms(shortest_timeout_),
+                            .longest_timeout_ms = in_ms(longest_timeout_)};
   std::array<Age, ages_in_a_frame> ages;
   for (; heartbeat.first_rank < roster_.size(); heartbeat.first_rank += ages_in_a_frame) {
     const Rank count = std::min(roster_.size() - heartbeat.first_rank, ages_in_a_frame);
@@ -176,10 +179,8 @@ bool Gossip::read_heartbeat(Conversation& conversation, std::span<const std::byt
   read_ages(conversation, heartbeat.first_rank, payload, dated);
   if (end < roster_.size()) return true;
 
-  shortest_timeout_ = 1ns * std::min(heartbeat.shortest_timeout_ns, in_ns(shortest_timeout_));
-  longest_timeout_ =
-      1ns * std::max(std::min(heartbeat.longest_timeout_ns, in_ns(longest_believed_timeout)),
-                     in_ns(longest_timeout_));
+  shortest_timeout_ = std::min<Duration>(1ms * heartbeat.shortest_timeout_ms, shortest_timeout_);
+  longest_timeout_ = std::max<Duration>(1ms * heartbeat.longest_timeout_ms, longest_timeout_);
   conversation.their_stamp = heartbeat.stamp_ns;
   conversation.their_stamp_read_at = now;
   conversation.echoed = echoed;
