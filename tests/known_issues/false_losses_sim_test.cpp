@@ -29,6 +29,22 @@ TEST(FalseLoss, NotWithFewSocketsAmongManyHostsAndALimitOnCalls) {
   EXPECT_THAT(script.losses(), IsEmpty());
 }
 
+/// Each hop of this ring ages a proof by a round trip, so that every lease ends just as it comes.
+/// A job with the usual neighbours needs about 500 ranks for that. No operation may hang meanwhile.
+TEST(FalseLoss, NotFromAMajorityThatIsAlwaysHeardLate) {
+  const KnownIssue issue(a_loss);
+  constexpr Rank size = 24;
+  Script script({.size = size, .config = {.watched_each_way = 1, .needs_a_majority = true}});
+  for (const Rank rank : ranks(0, size)) script.network().machine(rank).delay = 675ms;
+  script.run_for(12s);
+  const Transfer transfer = script.transfer(1, 0);
+  script.run_for(20s);
+  EXPECT_THAT(transfer.send, testing::Not(IsPending()));
+  EXPECT_THAT(transfer.receive, testing::Not(IsPending()));
+  EXPECT_THAT(script.losses(), IsEmpty());
+  for (const Rank rank : ranks(0, size)) script.network().machine(rank).delay = {};
+}
+
 TEST(FalseLoss, NotBehindAQueueOfThreeSeconds) {
   const KnownIssue issue(a_loss);
   Script script({});

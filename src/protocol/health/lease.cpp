@@ -50,6 +50,7 @@ Time Lease::count(NewestProof proof_of) const {
 
 void Lease::extend_to(Time since) {
   since_ = {std::max(since_.wall, since), std::max(since_.awake, clock_.to_awake(since))};
+  if (ends_at() > clock_.wall() + 2 * config_.pace()) usable_at_ = clock_.awake();
 }
 
 }  // namespace landfall::protocol

@@ -34,8 +34,8 @@ class Lease {
 
   /// On the host's clock.
   [[nodiscard]] Time ends_at() const { return since_.wall + config_.lose_after(); }
-  /// On the awake clock.
-  [[nodiscard]] Time held_since() const { return since_.awake; }
+  /// On the awake clock. Proofs that always come too late for any receive do not advance it.
+  [[nodiscard]] Time held_since() const { return std::min(since_.awake, usable_at_); }
 
  private:
   struct Newcomer {
@@ -51,6 +51,7 @@ class Lease {
   const Roster& roster_;
   /// After a long `join`, the first receives wait for the first heartbeats. No verdict is hastened.
   Instant since_{std::min(clock_.wall(), config_.join_began), clock_.awake()};
+  Time usable_at_ = clock_.awake();  ///< When the lease last had time left for the Engine's tick.
   Time ranks_heard_since_ = since_.wall;
   Time next_question_ = clock_.wall() + 35 * config_.pace();
   absl::flat_hash_map<Rank, Newcomer> newcomers_;
