@@ -13,7 +13,7 @@ from .jobs import HERE, PASSED, ROOT, Job, Verdict, failed
 from .sizes import ALL_CORES, Sizes
 
 # These compute on one thread, in virtual time or none.
-UNTIMED_LABELS = {"seeds", "scripts", "model"}
+UNTIMED_LABELS = {"seeds", "scripts", "jobs", "model"}
 # Their programs start fewer workers, or skip some checks, on fewer than four cores.
 LABELS_FOR_FOUR_CORES = {"adapters", "examples", "bench"}
 # Their ranks lower the descriptor limit, so tests/support/usual_threads.hpp alone sets the threads.

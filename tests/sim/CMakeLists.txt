@@ -10,3 +10,5 @@ target_link_libraries(simulate PRIVATE landfall_sim CLI11::CLI11)
 
 add_subdirectory(seeds)
 add_subdirectory(scripts)
+add_subdirectory(plane)
+add_subdirectory(jobs)

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "tests/sim/plane/job/episodes.hpp"
+
+namespace landfall::sim::plane {
+
+struct Request {
+  std::uint64_t seed = 1;
+  std::optional<Episode> episode{};  ///< Empty: the seed chooses.
+  std::optional<Layout> layout{};    ///< Likewise.
+  bool is_traced = false;            ///< On standard output.
+};
+
+struct Tally {
+  double simulated_s = 0;
+  std::uint64_t turns = 0;
+  std::uint64_t digest = 0;
+  std::uint64_t views = 0;
+  std::uint64_t commits = 0;
+  bool has_finished = false;  ///< Otherwise a rule was broken, or a storm left no member.
+};
+
+struct Outcome {
+  std::string violation;  ///< "RULE: what happened", or empty.
+  Tally tally;
+};
+
+/// Plays one schedule in a child process. The caller must have no other threads.
+Outcome run_schedule(const Request& request);
+
+}  // namespace landfall::sim::plane
