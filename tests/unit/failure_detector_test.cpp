@@ -129,6 +129,19 @@ TEST_F(FailureDetectorTest, ReportsNoSuspicionWhileProofsComeLate) {
   EXPECT_THAT(detector.poll().suspicion_changed, ElementsAre(peer));
 }
 
+TEST_F(FailureDetectorTest, KeepsItsSuspicionWhenTheLastProofComesAgainByAQuickerWay) {
+  Proofs heartbeats(2);
+  const Time last_proof = now();
+  run_for(7s);
+  heartbeats.set_all(last_proof + wire::age_unit);
+  detector.note_heartbeats(heartbeats);
+  EXPECT_THAT(detector.poll().suspicion_changed, IsEmpty());
+  EXPECT_TRUE(detector.is_unheard(peer));
+  heartbeats.set_all(last_proof + config.pace());
+  detector.note_heartbeats(heartbeats);
+  EXPECT_THAT(detector.poll().suspicion_changed, ElementsAre(peer));
+}
+
 TEST_F(FailureDetectorTest, TakesFourCertainRefusalsAfterABrokenConnectionForACrash) {
   for (int i = 0; i < 10; ++i) EXPECT_FALSE(detector.note_refused(peer, true));
   detector.note_broken_connection(peer);

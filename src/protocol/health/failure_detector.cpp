@@ -57,7 +57,9 @@ FailureDetector::Peer& FailureDetector::peer_at(Rank rank) {
   // Across a cut of one direction, proofs come until the next heartbeat goes unanswered.
   const Duration doubt = 3 * config_.pace();
   peer.surely_running_at = std::max(peer.surely_running_at, proof - doubt);
-  if (proof <= peer.running_at) return peer;
+  // The last proof of a dead peer goes round for minutes, and may come again with less rounding.
+  const Duration least_news = peer.was_suspected ? config_.pace() / 2 : Duration::zero();
+  if (proof <= peer.running_at + least_news) return peer;
   take_proof(peer, clock_.to_wall(proof), doubt);
   peer.heard_at -= static_cast<Proofs::Label>(label_for(clock_.awake()) - proofs_.label_of(rank)) *
                    wire::age_unit;
