@@ -131,26 +131,28 @@ void KeeperLine::note_standing(wire::KeepersWord::Standing standing) {
   if (vain_looks_ >= most_vain_looks) sure_at_ = {};
   tried_first_ = sure_at_;
   must_look_ = true;
-  if (vain_looks_ >= most_vain_looks && job_dir_.empty()) tried_first_ = find_witness_of_deaths();
+  if (vain_looks_ >= most_vain_looks && job_dir_.empty()) tried_first_ = find_likeliest_keeper();
 }
 
-/// Only the keeper to which a rank last reported sees it die, so no other can become sure.
-wire::Endpoint KeeperLine::find_witness_of_deaths() try {
+/// One that is sure would go on without the ranks that stay away. Failing that, only the keeper to
+/// which a rank last reported sees it die, so no other can become sure.
+wire::Endpoint KeeperLine::find_likeliest_keeper() try {
   const bootstrap::Endpoints endpoints = resolve();
-  std::vector<std::uint64_t> deaths(endpoints.size());
+  std::vector<std::uint64_t> merits(endpoints.size());
   wire::Letter inquiry = make_request(Request::inquire, 0);
   inquiry.greeting.sender.run = run_;
-  for (auto next = deaths.begin(); const wire::Endpoint& endpoint : endpoints) {
+  for (auto next = merits.begin(); const wire::Endpoint& endpoint : endpoints) {
     rpc_.call({endpoint}, inquiry, hotline_timeout + call_times_[0],
-              [&count = *next++](const bootstrap::Outcome& outcome) {
+              [&merit = *next++](const bootstrap::Outcome& outcome) {
+                const wire::Greeting& answer = outcome.message.greeting;
                 if (outcome.is(wire::Verdict::accepted))
-                  count = outcome.message.greeting.target_life;
+                  merit = answer.is_retry == full_following ? UINT64_MAX : answer.target_life;
               });
   }
   while (rpc_.has_calls() && !is_unwanted_()) rpc_.wait(Clock::now() + 50ms);
   rpc_.abandon_calls();
-  const auto most = std::ranges::max_element(deaths);
-  return *most > 0 ? endpoints[most - deaths.begin()] : wire::Endpoint{};
+  const auto most = std::ranges::max_element(merits);
+  return *most > 0 ? endpoints[most - merits.begin()] : wire::Endpoint{};
 } catch (const Exception&) {
   rpc_.abandon_calls();
   return {};  // The next report says what is wrong.

@@ -90,9 +90,9 @@ class KeeperLine {
   void pass_over();
   /// If another has a larger following than the one that has just answered, calls go there next.
   bool find_a_better_keeper(std::uint8_t following);
-  /// The first of the keepers that can do without the most holders. All zeros if none can do
-  /// without any.
-  wire::Endpoint find_witness_of_deaths();
+  /// One that is sure and followed, or else the first of those that can do without the most
+  /// holders. All zeros if there is neither.
+  wire::Endpoint find_likeliest_keeper();
   bootstrap::Endpoints resolve();
 
   std::string addresses_;
