@@ -408,11 +408,13 @@ names, so search the whole page too.
 - [A late keeper gave no first view once most founders were restarted](pledges-03-restart-under-a-late-keeper.md)
 - [A rank that closed and then failed was never left out or replaced](public-08-closed-then-failed.md)
 - [A rank that was lost after the final commit gave status 0](rank-lost-after-the-final-commit.md)
+- [Ranks went back to an old keeper that woke, and its successor retired them](ranks-went-back-to-a-keeper-that-woke.md)
 - [Commands and spares had no detour to the keeper](record-R31-commands-take-no-detour.md)
 - [`retires_the_fewest` excused the partner of a victim's dead link](record-R65-either-end-of-a-dead-link.md)
 - [A rank on a host that passes no blocks was retired and restarted for ever](record-r18-bad-host-rejoins.md)
 - [A full job folder spent all restarts, and failed commits](recoveries-03-nearly-full-folder.md)
 - [Under mpirun with a keeper, an abort often printed no cause](restarts-04-abort-with-no-cause.md)
+- [Rounding cleared the suspicion of a dead rank, and a commit failed after 10.7 s](rounding-cleared-the-suspicion-of-a-dead-rank.md)
 - [Five faults in and beside the keeper's latest fixes](silences-01-faults-in-the-keepers-fixes.md)
 - [A cleaner of TMPDIR stopped restarts and later stages](sites-11-cleaner-of-tmpdir.md)
 - [A stage without views lacked a rank, and the status was 0](sites-14-later-stage-lacks-a-rank.md)
@@ -534,6 +536,7 @@ names, so search the whole page too.
 - [`exit(3)` ended with 79 if the node was static](core-05-status-replaced.md)
 - [`quick_exit(0)` hid a lost send](core-12-quick-exit.md)
 - [`exit(0)` inside a queue's `push` looked like a crash](core-15-exit-inside-a-turn.md)
+- [Ranks that leave without a close make the rest a minority](early-leavers-stop-the-rest.md)
 - [A failed receive without a callback gave status 0](failed-receive-goes-unheard.md)
 - [A peer's status hid that of the rank that had failed](launcher-22-peer-hides-the-status.md)
 - [`close` waited for each member in turn behind a link that drops large packets](ledgers-05-close-waits-for-each-in-turn.md)
@@ -572,8 +575,10 @@ names, so search the whole page too.
 - [Founders counted for both sides of a cut](copies-01-founders-counted-twice.md)
 - [A cut of 4.6 s gave `no_keeper`](everything-02-short-cut-gives-no-keeper.md)
 - [A slow connection lost half of a committed result](gates-01-slow-ssh-loses-result.md)
+- [A majority that is always heard just too late hangs every receive](late-majority-hangs.md)
 - [A job that had lost every rank began again](launcher-03-job-starts-afresh.md)
 - [Lost standard error was no failure](launcher-05-lost-errors.md)
+- [A longer heartbeat delays a notice behind a relay that swallows](longer-heartbeat-delays-a-notice.md)
 - [Two lone programs in batch scripts collided on a port](new-batch-alone-takes-port.md)
 - [After a cut, the most urgent call-backs came last](new-call-backs-out-of-order.md)
 - [A dial ended twice](new-dial-that-ended-twice.md)
