@@ -42,6 +42,14 @@ commit or a minority that went on.
 | One source of chance is enough | One more reading of the clock changed all later faults. The schedule now has its own |
 | The order of turns is the same in every run | `std::atomic` shares futexes by address, so needless wake-ups vary. They now change nothing, and the digest is of the writes |
 
+After both fixes, 3,698 of 3,700 fresh schedules passed, in under 6 minutes on four cores. The other two are open. Neither
+gave a wrong answer, their causes are not traced, and they have no test yet. The seeds are for the commit 8632da17.
+
+| Seed | What happened | A guess |
+|---|---|---|
+| 395704069 | Three ranks of four crashed 2.7 s after a new keeper had started. It retired only one, and the survivor had no view 12 s later | The other two had no lifeline to that keeper yet |
+| 395707899 | A paused keeper woke 3.5 s after its successor had started, and a commit took 10.46 s | A rank went back to the old one, and looks for another only after 6 s |
+
 ## Planted bugs
 
 | Bug | First seed and rule |
@@ -55,7 +63,7 @@ commit or a minority that went on.
 | Lifelines are not marked | 13, `resumes_in_time` |
 | Reports take no relay | 25, `hiccup_costs_time` |
 | Requests wait for the keeper for ever | 4, `views_go_on` |
-| A reset counts as a crash | Missed in 300, since the firewall left idle connections alone. It now resets them in half of its episodes |
+| A reset counts as a crash | Missed in 300, since the firewall left idle connections alone. It now resets them in half of its episodes: 70, `only_a_majority` |
 
 ## Not done
 
