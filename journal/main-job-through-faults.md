@@ -7,7 +7,7 @@ above all when a cut leaves the keeper with the smaller side. The trial is model
 
 `sites/main_job_under_the_launcher` and `sites/main_job_under_a_keeper` replay a seismic graph of 400,000 tasks on 64 hosts in
 network namespaces. The launcher reaches them through real sshds. Checkpoints are in memory only, so that a needless retirement
-shows as lost work. Each fault comes just after a confirmed save:
+shows as lost work. Each fault comes after a confirmed save:
 
 1. Rank 5 is killed.
 2. Rank 0 is stopped until the job has gone on without it, and then wakes.
@@ -25,5 +25,9 @@ One run of each, on five cores of a busy machine. Times run from the fault to th
 | `landfall keeper` | 1 s | 10 s | 47 s | 45 s | None | The same |
 
 The launcher's cut is shorter because it gives up on a host after 30 s. `sites/launcher_on_the_small_side` has the lasting cut.
+
+Two more runs under the keeper gave the same. In two later ones under the launcher, the job printed its report before a fault had
+taken effect, so the script reached no verdict. The graph has few cuts, and the save that the script waits for probably came at the
+job's end. It now waits only 2 s for any but the first.
 
 These cuts healed for all hosts at once, and so missed [a bug](bugs/healing-cut-retires-the-slower.md) that seven hosts showed.
