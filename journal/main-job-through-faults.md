@@ -26,8 +26,8 @@ One run of each, on five cores of a busy machine. Times run from the fault to th
 
 The launcher's cut is shorter because it gives up on a host after 30 s. `sites/launcher_on_the_small_side` has the lasting cut.
 
-Two more runs under the keeper gave the same. In two later ones under the launcher, the job printed its report before a fault had
-taken effect, so the script reached no verdict. The graph has few cuts, and the save that the script waits for probably came at the
-job's end. It now waits only 2 s for any but the first.
+Later, two more runs under the keeper and one under the launcher gave the same. Two others under the launcher, which
+shared their cores with a second such job, reached no verdict: the report appeared before the view that was to follow a fault. Their
+logs were not kept, so the cause is not known. The script may have seen a save only as the job ended.
 
 These cuts healed for all hosts at once, and so missed [a bug](bugs/healing-cut-retires-the-slower.md) that seven hosts showed.

@@ -64,7 +64,7 @@ def await_log(condition: Callable[[str], object], what: str) -> None:
 
 
 def await_save() -> None:
-    """The graph has few cuts, and the next may be at its end. So after 2 s an earlier save will do."""
+    """The job must not end meanwhile, so after 2 s an earlier save will do."""
     seen, until = len(re.findall(SAVED, text())), now() + 2
     await_log(lambda log: len(re.findall(SAVED, log)) > (seen if now() < until else 0), "a save")
 
