@@ -120,11 +120,16 @@ TEST_F(Refusal, NoErrorOfTheFileServerIsTakenForDamage) {
   EXPECT_THAT(job.restore(), all_try_again("Input/output error"));
 }
 
-TEST_F(Refusal, NoErrorOfTheFileServerInASaveEndsTheJob) {
+/// A save has many operations, so several tests share them.
+class RefusedSave : public Refusal, public testing::WithParamInterface<int> {};
+constexpr int shares = 6;
+INSTANTIATE_TEST_SUITE_P(Shares, RefusedSave, testing::Range(1, shares + 1));
+
+TEST_P(RefusedSave, NoErrorOfTheFileServerEndsTheJob) {
   Job job(1, options_);
   job.start_and_save(1);
   int skips = 0;
-  for (int chosen = 1;; ++chosen) {
+  for (int chosen = GetParam();; chosen += shares) {
     SCOPED_TRACE(chosen);
     std::atomic<int> count = 0;
     std::optional<FileHook> hook(std::in_place, options_.folder,
@@ -137,7 +142,7 @@ TEST_F(Refusal, NoErrorOfTheFileServerInASaveEndsTheJob) {
         << error.message;
     ASSERT_THAT(job.save(3), all_succeed());
   }
-  EXPECT_GT(skips, 10);
+  EXPECT_GE(skips, 2);
 }
 
 TEST_F(Refusal, AFolderThatIsMissingForAWhileOnAllHostsEndsNoJob) {

@@ -70,13 +70,24 @@ INSTANTIATE_TEST_SUITE_P(Fixed, LargeSchedules, testing::Range(1, 7));
 INSTANTIATE_TEST_SUITE_P(Heavy, LargeSchedules,
                          testing::Values(15, 7023, 7069, 7125, 7132, 7134, 7167, 7194, 7'000'094));
 
-TEST(SchedulesOfViews, KeepEveryPromise) {
-  for (int seed = 1; seed <= 225; ++seed) expect_sound(seed, Scale::views);
+/// Under ThreadSanitizer, each of these takes seconds.
+constexpr int slow_seeds_in_a_test = 25;
+
+void expect_sound_from(int first, Scale scale) {
+  for (int seed = first; seed < first + slow_seeds_in_a_test; ++seed) expect_sound(seed, scale);
 }
 
-TEST(SchedulesOfBlame, RetireOnlyTheSmallerSide) {
-  for (int seed = 1; seed <= 200; ++seed) expect_sound(seed, Scale::blame);
-}
+class SchedulesOfViews : public testing::TestWithParam<int> {};
+
+TEST_P(SchedulesOfViews, KeepEveryPromise) { expect_sound_from(GetParam(), Scale::views); }
+
+INSTANTIATE_TEST_SUITE_P(Fixed, SchedulesOfViews, testing::Range(1, 226, slow_seeds_in_a_test));
+
+class SchedulesOfBlame : public testing::TestWithParam<int> {};
+
+TEST_P(SchedulesOfBlame, RetireOnlyTheSmallerSide) { expect_sound_from(GetParam(), Scale::blame); }
+
+INSTANTIATE_TEST_SUITE_P(Fixed, SchedulesOfBlame, testing::Range(1, 201, slow_seeds_in_a_test));
 
 TEST(SchedulesOfFlows, KeepEveryPromise) {
   constexpr int known_issue = 239;
