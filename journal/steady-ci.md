@@ -95,3 +95,22 @@ and new settings. On two cores, `scripts/check` caught a break in the store's ca
 **Holes that remain.** A suite that lists no test and exits with 0 goes unnoticed, as under CTest. So does an exit
 half-way, if a child process has just printed a whole run of its own. Killing the runner leaves the children of a
 step in `.ci/steps` running, since those have no namespace.
+
+## The first whole run
+
+On 32 cores, with other work on some of them, the builds took about 270 s and the pool at least 2,182 s. None of the 13,092 jobs
+was seen to fail through a shared core of the run itself. Five tests failed for reasons other than timing, one in all three builds.
+A sixth, `SchedulesOfViews` under TSan, reached its limit of 600 s, and has not been traced. Simulated tests beside
+it got as little as a quarter of their core.
+
+| Step | Core-seconds |
+|---|---|
+| TSan's tests, ASan's, the release build's | 16,800, 13,500 and 8,000 |
+| The fault scripts | 12,600 |
+| clang-tidy, with nothing remembered | 11,700 |
+| `abi` and `install`, with nothing in ccache | 3,200 and 1,500 |
+| The rest | 700 |
+
+Without the last two large rows the pool would take about 1,650 s. So the aim of 28 minutes is at best just met, and an
+edit of a widely included header costs six minutes of clang-tidy again. Entering all of this run in the table of sizes
+would save only 800 core-seconds. Half of the scripts' time is the four cores of those that run a task runtime.
