@@ -100,8 +100,8 @@ step in `.ci/steps` running, since those have no namespace.
 
 On 32 cores, with other work on some of them, the builds took about 270 s and the pool at least 2,182 s. None of the 13,092 jobs
 was seen to fail through a shared core of the run itself. Five tests failed for reasons other than timing, one in all three builds.
-A sixth, `SchedulesOfViews` under TSan, reached its limit of 600 s, and has not been traced. Simulated tests beside
-it got as little as a quarter of their core.
+A sixth, `SchedulesOfViews` under TSan, reached its limit of 600 s, as simulated tests beside
+it got as little as a quarter of their core. It and two others that came near the limit are now split, with the same seeds.
 
 | Step | Core-seconds |
 |---|---|
