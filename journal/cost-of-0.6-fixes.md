@@ -37,3 +37,21 @@ The gate's other rows were not run.
   `block_on` knows whether earlier callbacks have returned. That costs two allocations for each batch, and three atomic
   operations for each job. It did not show above, where one thread runs every job. With many workers those operations
   share cache lines, which was not measured. The mend of the ready queues should remove this.
+
+## Checks on 7f8e1520
+
+All of `.ci/run` passed in a clean clone on a quiet host: 13,165 passed and 103 were skipped, in 2,169 s. The builds took
+276 s of that with a partly filled ccache, and clang-tidy had little remembered.
+
+Of the scenarios in `names`, `recovery`, `history` and `incarnations`, 60 of 64 hold. The other groups, the heavy tests and
+the fuzzers were not run.
+
+| Scenario | What it showed |
+|---|---|
+| `recovery/two_hosts_and_then_rank_zero`, both forms | **A regression.** A lost host of four ranks with a spare costs 17.8 s, against a limit of 12. Without a spare it costs 9.4 s. The difference matches the replacements' new wait of 8 s, which begins only at the retirement |
+| `history/random_load.all` | A replacement for rank 0 was refused, since only one of two ranks was known to run. The rule demands that, so the harness probably needs to declare its kill. This was not traced further |
+| `recovery/random_kills.in_memory` | No verdict: the graph ended before its last kill |
+
+The main job on 64 hosts gave the right digest under both keepers. Under `landfall keeper` its script holds. Under the
+launcher it again reached no verdict, and this time the log shows why: the larger side finished the graph during the cut,
+before any new view. That script needs a longer graph.
