@@ -7,7 +7,7 @@ if(LANDFALL_SANITIZE OR NOT MPI_C_FOUND OR NOT fault_starpu_FOUND)
   return()
 endif()
 
-file(GLOB sources CONFIGURE_DEPENDS */*.c */*.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.c *.cpp)
 list(FILTER sources EXCLUDE REGEX _recipe.cpp)  # Their scripts cut the rest from the manual.
 add_library(fault_programs OBJECT EXCLUDE_FROM_ALL ${sources})
 target_link_libraries(fault_programs PRIVATE landfall MPI::MPI_C PkgConfig::fault_starpu)

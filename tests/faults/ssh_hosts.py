@@ -1,4 +1,4 @@
-"""Four hosts in network namespaces, each with a real sshd, and jobs of user/wave.c on them."""
+"""Four hosts in network namespaces, each with a real sshd, and jobs of launcher/wave.c on them."""
 
 import contextlib
 import os

@@ -1,4 +1,4 @@
-"""Hosts in network namespaces, on one or two switches, with ranks of record/talk.cpp.
+"""Hosts in network namespaces, on one or two switches, with ranks of network/talk.cpp.
 
 Host H's card C is ethC, at 10.C+1.0.H+1.
 """

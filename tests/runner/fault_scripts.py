@@ -46,7 +46,7 @@ def judge(marks: dict[str, str], code: int, output: str) -> Verdict:
 
 def choose(words: list[str], heavy: bool) -> list[Script]:
     paths = sorted(ROOT.glob("tests/faults/*/*.sh"))
-    scripts = [Script(path) for path in paths if path.stem != "lib"]
+    scripts = [Script(path) for path in paths if path.parent.name != "harness"]
     usual = [script for script in scripts if heavy or "Heavy" not in script.marks]
     chosen = [] if words else usual
     for word in words:

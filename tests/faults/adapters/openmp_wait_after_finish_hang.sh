@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A task that waits for a callback must get it while other threads are free, after `finish` too. CONTROL=1 calls `finish` last.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/runtimes.sh"
 build openmp_wait -fopenmp
 OMP_WAIT_POLICY=passive job 60 -n 2 -- ./openmp_wait "$CONTROL"
 cat log

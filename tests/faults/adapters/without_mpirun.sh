@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A StarPU-MPI program must run as a job of one when it is started directly. CONTROL=1 starts it with mpirun -n 1.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/runtimes.sh"
 build_mpi cases
 [ "$CONTROL" = 1 ] || mpi_job() {
   OMPI_MCA_pml=ob1 OMPI_MCA_btl=self OMPI_MCA_oob_tcp_if_include=lo \

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # M13: a model-made test of a drain after a dropped Pending: a send to a rank that has left, and a
 # receive that is too small. CONTROL=1: they are posted with no callback.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/pairs.sh"
 build dropped
 job 60 2 ./dropped send
 sends=$(value successes)

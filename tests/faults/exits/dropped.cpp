@@ -2,7 +2,7 @@
 
 #include <landfall/coroutine.hpp>
 
-#include "../core/common.hpp"
+#include "common.hpp"
 
 int main(int /*count*/, char** arguments) {
   constexpr int rounds = 200;

@@ -3,7 +3,7 @@
 #include <array>
 #include <csignal>
 
-#include "../core/common.hpp"
+#include "common.hpp"
 
 namespace {
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A model-made test of the manual's remedy for no_room: post again after some completions.
 # CONTROL=1: the second receive has the buffer of the first.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/pairs.sh"
 build gaps
 job 60 2 ./gaps fresh
 [ "$(value refused)" = no_room ] && [ -n "$(value first)" ] || broken "no refusal, or no report"

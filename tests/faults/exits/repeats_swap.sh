@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # B2: a model-made test of two refused sends, each repeated from its callback by the only worker.
 # Room comes between the two repeats. CONTROL=1: it comes before both.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/pairs.sh"
 build gaps
 job 60 2 ./gaps repeat
 has log 'send B: no_room' && [ -n "$(value second)" ] || broken "no refusal, or no report"

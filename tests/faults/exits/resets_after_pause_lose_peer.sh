@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # F16: a model-made test of a pause of 3.5 s and then 8 s of a firewall's resets, under a timeout of
 # 60 s. CONTROL=1: there is no pause.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/pairs.sh"
 build waiter
 start_pair 1 || broken "the ranks did not join"
 sleep 2

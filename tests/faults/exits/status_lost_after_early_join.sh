@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # M15: a model-made test of status 3 with a send pending, where a shared library's constructor has
 # joined. CONTROL=1: a constructor of the program has.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/pairs.sh"
 if control; then
   build status
 else

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # V14. A job under landfall run --restart has made 2,000 commits, and rank 1 aborts with status 3. Opening a file takes
 # it 0.5 ms, as on a network file system. The launcher must exit with 3 and restart nothing. CONTROL=1: 20 commits.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 with open("rank.sh", "w") as script:
     script.write(f"""echo "$LANDFALL_RANK" >>starts; mkfifo "in$$"

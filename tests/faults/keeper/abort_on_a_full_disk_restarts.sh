@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # V14. The disk of the job folder is full when rank 1 aborts with status 3, under landfall run --restart. The
 # launcher must exit with 3 and restart nothing. CONTROL=1: the disk has room.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 sh("mkdir disk && mount -t tmpfs -o size=1m none disk")
 with open("rank.sh", "w") as script:

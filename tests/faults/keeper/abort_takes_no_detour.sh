@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # I17, V14. `landfall abort` runs on a host that reaches every rank, but whose link to the keeper is dead. The job must end.
 # CONTROL=1: that link works.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(3)
 keeper = job.keeper()

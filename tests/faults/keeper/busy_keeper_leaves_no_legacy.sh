@@ -3,7 +3,7 @@
 # the others' reports of a commit wait in its sockets. Its host and the network stay up. The new keeper hears 3 ranks
 # of 4, and must retire rank 3 as usual. CONTROL=1: no report is waiting when it is killed.
 # BUSY=1: the keeper is not paused, and the ranks commit all the time. That shows it in some runs.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 steps keeper_lab launched_jobs <<'END'
 job = Job(4, folder=bool(os.environ.get("FOLDER")), LANDFALL_PEER_TIMEOUT=os.environ.get("TIMEOUT", 2))
 keeper = job.keeper()

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # V4, V11. Two of four ranks close, and the keeper is restarted. The others' next_view must give a view or an
 # error. CONTROL=1: the keeper is not restarted.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(4)
 keeper = job.keeper()

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # V11. The keeper is restarted on a job folder that has lost its log, but has its secret. It must learn the log from
 # the ranks. CONTROL=1: the first entry is left.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 import glob
 job = Job(3, folder=True)

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # V7, F16. The keeper's link has a round trip of 0.7 s, of the 2 s that are allowed, and a rank is stopped. The others
 # must get a view without it. CONTROL=1: the round trip is 0.1 s.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(4, folder=True)
 job.keeper_hosts[0].slow_down(0.1 if CONTROL else 0.7)

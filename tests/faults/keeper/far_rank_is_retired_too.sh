@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # V6, F16. Rank 0's link has a round trip of 0.7 s, of the 2 s that are allowed. Rank 3 is cut off from the other
 # ranks. Only rank 3 may be retired. CONTROL=1: the round trip is 0.1 s.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(4, folder=True)
 job.hosts[0].slow_down(0.1 if CONTROL else 0.7)

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # V11. The keeper is restarted after the join, before the first next_view. The job must get its view.
 # CONTROL=1: it is restarted after the first view.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(4)
 keeper = job.keeper()

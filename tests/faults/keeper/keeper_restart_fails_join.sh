@@ -2,7 +2,7 @@
 # I9, V11. The keeper is restarted while three ranks wait in join for the fourth, in a job with
 # LANDFALL_RECOVERS=1. All must join.
 # CONTROL=1: it is not restarted.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(4, LANDFALL_JOIN_TIMEOUT=25, LANDFALL_RECOVERS=1)
 keeper = job.keeper()

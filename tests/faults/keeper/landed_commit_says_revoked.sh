@@ -2,7 +2,7 @@
 # V5. Rank 2 commits 5, which enters the log, and is cut off before it hears so. The others go on from commit 5 for
 # two more views. When it reaches the keeper again, its commit must not fail with revoked and not_delivered.
 # CONTROL=1: they go on for one view.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(3)
 keeper = job.keeper()

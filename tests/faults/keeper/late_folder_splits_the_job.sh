@@ -2,7 +2,7 @@
 # V1, V6, V11. The keeper has retired ranks 0 and 1 behind a partition, and 2 and 3 have gone on. Its host is lost.
 # A new keeper is started on an empty job folder, on the side of 0 and 1, and an old copy is put back a second later.
 # It must not give them a view. CONTROL=1: the copy is put back before the keeper starts.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(4, folder=True, keepers=2)
 keeper = job.keeper()

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # V4. The keeper of a job folder starts just after the ranks have joined, and one rank has nothing to do and closes.
 # The others' next_view must give a view or an error. CONTROL=1: the keeper starts first.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(4, folder=True)
 if CONTROL:

@@ -2,7 +2,7 @@
 # V11. Sixteen ranks have made 3,000 commits with notes of 4 KiB (12 MB). The keeper, whose link carries 50 Mbit/s
 # and so needs 2 s for that, is restarted with no log. It must learn it from the ranks. CONTROL=1: 20 commits.
 # Busy: it makes thousands of commits, and every rank must take part in each.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(16)
 keeper = job.keeper()

@@ -2,7 +2,7 @@
 # V8, V4. A job with a folder has made 4,000 commits, and a rank is replaced. Opening a file takes the keeper 0.5 ms,
 # as on a network file system. The job must get its next view. CONTROL=1: 20 commits.
 # Busy: it makes thousands of commits, and every rank must take part in each.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(3, folder=True)
 keeper = job.keeper()

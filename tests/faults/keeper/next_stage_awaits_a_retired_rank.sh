@@ -2,7 +2,7 @@
 # A model-made test of views.md, "later stages of a script start without it". Under `landfall keeper`, stage one goes on without
 # rank 0, whose script has died too, and stage three without rank 2. The ranks come to each next stage one after another.
 # HOSTS=1: the job has no folder. CONTROL=1: the scripts of those ranks go on, and come last.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(4, folder=not os.environ.get("HOSTS"), LANDFALL_STAGE="1", LANDFALL_JOIN_TIMEOUT="10s", LANDFALL_PEER_TIMEOUT="2s")
 job.keeper()

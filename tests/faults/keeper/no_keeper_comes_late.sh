@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # V4. The keeper's host falls silent. Each rank's next_view must fail with no_keeper in 9 s, and 10 s are allowed here.
 # CONTROL=1: the keeper's process is stopped, and its host still answers.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(4)
 keeper = job.keeper()

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # V6. Rank 3 is cut off from the other ranks, and asks for the first view while they still load their input. All
 # reach the keeper, so the three must go on. CONTROL=1: they ask as soon as rank 3 does.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(4)
 keeper = job.keeper()

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # V5: a model-made test. In each of 300 rounds, three ranks commit a number without waiting, and ask for the next view. There they
 # commit that number with another note, which must succeed and reach the view after that. CONTROL=1: they wait for the first commit.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 build recommit
 scenario <<'END'
 job = Job(3, folder=True)

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # V14, V11. Rank 2 is stopped and retired. The keeper dies, and an old copy of the job folder is put back. The retired
 # process wakes and aborts, and the keeper is started again. The job must go on. CONTROL=1: the folder is kept.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(3, folder=True)
 keeper = job.keeper()

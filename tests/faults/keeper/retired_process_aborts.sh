@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # V14. Rank 2 is retired while it is cut off. The keeper is restarted, and just then the link heals and the retired
 # process calls abort. It must end only itself. CONTROL=1: it is killed instead.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(3)
 keeper = job.keeper()

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # V13, I2. In a job without views, landfall retire runs while the keeper's host cannot reach the ranks, for 8 s. It
 # must fail, or else the retirement must take effect once the link is back. CONTROL=1: the link is not cut.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(3)
 keeper = job.keeper()

@@ -2,7 +2,7 @@
 # A model-made test of F7 and V4. Rank 0 is cut off for 4.6 s, just as all ranks call next_view (or CALL="commit 2").
 # That must cost only time. The hosts repeat a SYN after 1 and 3 s, as Linux does before 6.5.
 # CONTROL=1: no cut. OWN_SYNS=1 keeps the timing of this kernel, with which it passes from 6.5 on.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 steps keeper_lab launched_jobs <<'END'
 timeout, call = float(os.environ.get("TIMEOUT", 6)), os.environ.get("CALL", "view")
 job = Job(3, LANDFALL_PEER_TIMEOUT=timeout)

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # V6, F16. Ranks 2,3,4 are cut off from ranks 0,1, and all reach the keeper. Rank 4 has a peer_timeout of 2 s, and the
 # rest 6 s. The larger side must go on. CONTROL=1: all have 6 s.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(5)
 keeper = job.keeper()

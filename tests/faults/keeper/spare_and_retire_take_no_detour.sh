@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # I17, V14. A spare and `landfall retire` run on a host that reaches every rank, but whose link to the keeper is dead. The rank must
 # be retired, and the spare must take it. FOLDER=1 uses a job folder. CONTROL=1: that link works.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(3, folder="FOLDER" in os.environ)
 keeper = job.keeper()

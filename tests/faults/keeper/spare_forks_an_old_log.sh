@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # V10, V11. The keeper is restarted on an old copy of the job folder, in which rank 2 is vacant, while a spare waits.
 # Nobody restarts or retires a rank. The keeper must catch up, and the job go on. CONTROL=1: no spare waits.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(3, folder=True, keepers=2)
 keeper = job.keeper()

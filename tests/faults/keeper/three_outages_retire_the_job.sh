@@ -2,7 +2,7 @@
 # V6, V7. The whole network is out three times, for 7 s each, and the program commits nothing between. After each,
 # every rank reaches every other and passes a barrier. None is at fault, so all must stay members.
 # CONTROL=1: a commit follows each outage.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(6)
 keeper = job.keeper()

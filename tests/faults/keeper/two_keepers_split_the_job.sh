@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # V1, V6, V11. The keeper's host falls silent, and a new keeper is started, which hears from every rank. Then the
 # old host is back, on one side of a partition. Only one side may go on. CONTROL=1: the old keeper is dead.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
 job = Job(4, keepers=2)
 old_host, new_host = job.keeper_hosts

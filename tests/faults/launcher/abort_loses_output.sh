@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three ranks on a host with an agent print and flush 1,500 lines each. Then rank 1 aborts, while the
 # reader of the launcher's output is 4 s behind. CONTROL: rank 1 exits with 3 instead.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 echo '127.0.0.1 slots=3' >hosts
 {

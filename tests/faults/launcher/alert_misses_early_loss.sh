@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A rank is lost before Prometheus first scrapes the job, which goes on without it. LandfallRankLost
 # must fire. CONTROL: it is lost after the first scrape. A second here stands for 30.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 start_prometheus
 prometheus=$!

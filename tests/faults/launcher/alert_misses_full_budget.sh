@@ -2,7 +2,7 @@
 # Rank 1 takes rank 0's 50,000 records slowly, so its early budget stays full and the rest stay refused.
 # LandfallEarlyBudgetFull must fire. CONTROL: the budget is 1 MiB, and so turns over quickly.
 # A second here stands for 30.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 start_prometheus
 [[ -z $control ]] || export LANDFALL_EARLY_BUDGET=1MiB

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A new job posts its receives and then computes. LandfallJobStuck must fire after 15 minutes, not sooner.
 # CONTROL: the job receives a few messages first. A second here stands for 30.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 start_prometheus
 LANDFALL_METRICS=9300 SECONDS_TO_WAIT=100 GREETS=$control landfall run -n 3 -- ./program wait >out 2>&1 &

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Ctrl-Z on `landfall run --hosts --restart`, and fg 14 s later. The job commits after each step.
 # It must finish, and restart nothing. CONTROL: no Ctrl-Z.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 echo '127.0.0.1 slots=3' >hosts
 set -m

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The launcher's standard error is on a full disk. What the ranks print there is lost, so the job must
 # fail, as it does for standard output. CONTROL: the disk has room.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 errors=/dev/full
 [[ -z $control ]] || errors=errors.txt
 timeout 30 landfall run -n 2 -- sh -c 'echo "a warning" >&2; touch ran.$LANDFALL_RANK' 2>$errors

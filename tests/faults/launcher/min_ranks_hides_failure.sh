@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Rank 2 of a program without views fails to write its part, a second after the others have exited.
 # Nobody is left to go on without it, so the job must fail. CONTROL: no --min-ranks.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 options=(--min-ranks 2)
 [[ -z $control ]] || options=()

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A job with a hosts file runs twice under mpirun, which has the same process id both times, as in a
 # container. Both runs must succeed. CONTROL: the process ids differ.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 command -v mpirun >/dev/null || broken "mpirun is missing"
 build program
 echo '127.0.0.1 slots=2' >hosts

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A model-made test of "status 0 means that the work was done". Rank 1 is killed between the final commit and writing its part,
 # with each option for recovery. The job must fail, and the other ranks must still write theirs. CONTROL: nothing is killed.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 export KIND=final FAILS=1 SIGNAL=9 OTHERS_MS=300
 control && FAILS=-1

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # `landfall replay` cannot write its report, in a job with a named stage and restarts.
 # The job must fail, since the report is its only result. CONTROL: the disk has room.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 landfall generate stencil --ranks 2 --tasks 200 --block-scale 0.01 --work-scale 0.1 >graph.csv || broken "no graph"
 report=/dev/full
 [[ -z $control ]] || report=report.txt

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A rank of `landfall replay` cannot write its trace, and exits with 1. That fails the job, and must
 # also do so with --restart when a wrapper needs --stage. CONTROL: no stage is named.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 landfall generate stencil --ranks 3 --tasks 300 --block-scale 0.01 --work-scale 0.1 >graph.csv || broken "no graph"
 ln -s /dev/full trace.2.json
 wrapper=(--stage solve -- timeout 50)

@@ -3,7 +3,7 @@
 # With --restart, rank 1 is stopped. The other two lose it and exit with 1, 0.3 s apart, and the launcher
 # then kills rank 1. No rank is left, so the job must fail and not begin again.
 # CONTROL: all three are killed together.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 STEPS=100 STAGGER_MS=${STAGGER_MS:-150} timeout 100 landfall run -n 3 --restart -- ./program steps >out 2>&1 &
 launcher=$!

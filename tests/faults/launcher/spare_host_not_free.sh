@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The hosts file has a line for each slot, and goes round its three hosts twice. With --spare-hosts 1
 # the last host must get no rank, or the file must be refused. CONTROL: each host's lines are together.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 printf '127.0.0.%s\n' 1 2 3 1 2 3 >hosts
 [[ -z $control ]] || sort -o hosts hosts
 timeout 60 landfall run --hosts hosts --remote-start "$here/fake-ssh" --spare-hosts 1 -- sh -c 'echo "on $HOST"' >out 2>&1

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A spare host has three slots. Rank 1 is killed, moves there, and is killed again. Then rank 2 is killed.
 # It must move to a free slot there. CONTROL: rank 1 is killed only once.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 make_hosts 2
 printf '198.18.5.1 slots=4\n198.18.5.2 slots=3\n' >hosts

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # In a script of two stages, ranks 0 and 1 wait in the second `join` for rank 2, which is still in the first
 # program. `landfall status` must name rank 2. CONTROL: rank 2 is between the programs.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 cat >script <<'END'
 late=$((LANDFALL_RANK == 2 ? 60000 : 0))

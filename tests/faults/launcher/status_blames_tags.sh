@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Rank 2 is cut off from the other ranks, but not from the operator. All tags of the program match, so
 # `landfall status` must not say that they do not. CONTROL: nothing is cut.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 make_hosts 4
 printf '198.18.5.%s\n' 1 2 3 4 >hosts

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Both hosts of a job are lost, one after the other, and their ranks move to the spare host.
 # `landfall status` must still find the job by its folder. CONTROL: only one host is lost.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 make_hosts 3
 printf '198.18.5.1\n198.18.5.2\n198.18.5.3 slots=2\n' >hosts

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Ranks 0 and 1 wait in `next_view` for rank 2, whose program hangs. `landfall status` must name rank 2.
 # CONTROL: they wait for it in a barrier.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 BARRIER=$control landfall run -n 3 --job-dir job -- ./program straggler >out 2>&1 &
 within 20 have 2 'waiting.*' || broken "the job did not start: $(tail -n 1 out)"

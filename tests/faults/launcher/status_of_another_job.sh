@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Two jobs share hosts and a secret file. The first has the default ports, so the second is given others.
 # `landfall status` on the second's folder must not show the first. CONTROL: each has its own secret.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 echo '127.0.0.1 slots=2' >hosts
 (umask 077; head -c 32 /dev/urandom | base64 >secret)

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A job is started by `run --hosts --job-dir` with LANDFALL_PORTS. In another terminal, `landfall status`
 # must find it by its folder alone. CONTROL: the job has the default ports.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 echo '127.0.0.1 slots=2' >hosts
 ports=LANDFALL_PORTS=7000-7063

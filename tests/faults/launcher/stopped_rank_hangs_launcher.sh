@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Under plain `landfall run`, rank 1 of a program with views is stopped for good. The keeper retires it, and
 # the others finish and exit. The launcher must then end, with any status. CONTROL: --min-ranks 2.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 STEPS=40 landfall run -n 3 ${control:+--min-ranks 2} -- ./program commits >out 2>&1 &
 launcher=$!

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The ranks of `run --hosts --restart` get their ports by `-- env LANDFALL_PORTS=...`. Rank 1 is stopped,
 # and must be replaced a few seconds after rank 0 has lost it. CONTROL: the launcher has that variable too.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 echo '127.0.0.1 slots=3' >hosts
 [[ -z $control ]] || export LANDFALL_PORTS=7000-7063

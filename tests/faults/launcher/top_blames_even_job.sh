@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three ranks take equal turns of 3.2 s, so three steps fit in top's 30 s. It must blame nobody.
 # CONTROL: turns of 0.1 s.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 build program
 turn=3200
 [[ -z $control ]] || turn=100

@@ -2,7 +2,7 @@
 # O15. Three ranks wait for one long task of rank 2, which began before `top` did. That rank's other worker is free, and takes every probe.
 # `top` must name rank 2. CONTROL=1: one worker.
 # Busy: a rank that waits for a core looks slow too
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 cat >graph.csv <<'END'
 task,rank,work_us,bytes,inputs
 0,2,100000000,4096,

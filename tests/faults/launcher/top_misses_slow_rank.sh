@@ -2,7 +2,7 @@
 # O15. Six ranks replay a graph in which each step waits for rank 2, whose tasks take five times as long.
 # Each rank has two workers, and work for one. `top` must not say that no rank is slow. CONTROL=1: one worker.
 # Busy: a rank that waits for a core looks slow too
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/hosts.sh"
 python3 - >graph.csv <<'END'
 print("task,rank,work_us,bytes,inputs")
 for step in range(400):

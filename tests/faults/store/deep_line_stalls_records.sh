@@ -3,7 +3,7 @@
 # channel must still take about a millisecond. The control posts each get only when there is room.
 # Busy: it times records beside a rank that moves tiles as fast as it can
 # Heavy: it judges a round trip of a few milliseconds, which needs a quiet machine
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/stores.sh"
 build_test stores
 run -n 3 -- ./test deep_line 50000 1000 5
 SHOW=0 verdict

@@ -2,7 +2,7 @@
 # shellcheck disable=SC2059  # The format is an argument.
 # Two graph files have 64,500 without quotes for a block's size, in a row with more fields than the header. Each must be refused, bring a
 # warning, or read like the clean file. In the control the number has quotes.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/stores.sh"
 number=64,500; ((CONTROL)) && number='"64,500"'
 digest() { landfall replay "$1" --ranks 1 --workers 1 --json 2>said | grep -o '"digest": *"[^"]*"'; }
 check() {

@@ -2,7 +2,7 @@
 # shellcheck disable=SC2094  # The log is read before it grows.
 # `landfall replay GRAPH --link 1gbit` runs on four hosts, with the same file and options. One host has one core, and the others two.
 # It must print the digest of a run on one rank, or refuse to start. In the control all have two cores.
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/stores.sh"
 read -r one two _ < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)))'); [[ $two ]] || broken "it needs two cores"
 { echo task,rank,work_us,bytes,inputs; echo 0,0,1000,8000000,; for ((t = 1; t <= 150; t++)); do echo $t,$((t % 3 + 1)),10000,4096,0; done; } >graph.csv
 digest() { grep -o '"digest": *"[^"]*"' "$1"; }

@@ -3,7 +3,7 @@
 # Rank 0 makes 1.2 million blocks of 512 bytes for rank 1, which begins with a task of 12 s. The replay must end, with the digest
 # of a run on one rank. The control has --memory 256MiB, which holds rank 0 back.
 # Busy: its ranks run tasks as fast as they can
-source "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../harness/stores.sh"
 awk 'BEGIN { print "task,rank,work_us,bytes,inputs"; print "0,1,12000000,8,"
   for (t = 1; t < 2400000; t += 2) { print t ",0,1,512,"; print t + 1 ",1,1,32768,0 " t } }' >graph.csv
 digest() { grep -o '"digest": *"[^"]*"' "$1"; }

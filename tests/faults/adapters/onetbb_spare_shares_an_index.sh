@@ -1,0 +1,8 @@
+#!/usr/bin/env bash
+# A model-made test of callbacks that wait for the program's output thread. CONTROL=1 makes that quick.
+source "$(dirname "$0")/../harness/runtimes.sh"
+build arena_cases -ltbb
+job 25 -n 2 -- ./arena_cases future
+line=$(grep -om1 "BUG .*" log) && bug "${line#BUG }"
+line=$(grep -om1 "HOLDS .*" log) && holds "${line#HOLDS }"
+broken "no result"

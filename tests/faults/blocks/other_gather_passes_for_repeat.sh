@@ -1,7 +1,0 @@
-#!/usr/bin/env bash
-# interface#refused-posts: a model-made test of a send that follows a refused one, and shares only its
-# first piece and its size. CONTROL=1: the first pieces differ too.
-source "$(dirname "$0")/../store/lib.sh"
-build_test lines
-run -n 2 -- ./test shared_prefix
-verdict

@@ -1,9 +1,0 @@
-#!/usr/bin/env bash
-# A model-made test of block_on for a commit in a oneTBB callback, with no thread free.
-# CONTROL=1 has one more thread.
-source "$(dirname "$0")/../adapters/lib.sh"
-build full_arena -ltbb
-job 60 -n 1 -- ./full_arena commit
-case $? in 124 | 137) has log wait=begun && bug "the commit hangs" ;; esac
-[ "$(grep -c wait=ok log)" = 1 ] || broken "no result"
-holds "the commit ended"

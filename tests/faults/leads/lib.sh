@@ -1,5 +1,0 @@
-#!/usr/bin/env bash
-# Lost commits, split jobs, and two runs on one folder.
-source "$(dirname "${BASH_SOURCE[0]}")/../harness.sh"
-
-scenario() { steps keeper_lab launched_jobs; }

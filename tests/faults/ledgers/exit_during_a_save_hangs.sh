@@ -1,9 +1,0 @@
-#!/usr/bin/env bash
-# "exit(0) is a close", M14: a model-made test. Rank 1 exits while its save in memory is pending (control: after it).
-# There is no fault. The job must end, with any status.
-source "$(dirname "$0")/../core/lib.sh"
-build exit_in_save
-start log -n 2 -- ./exit_in_save
-expect log tidied=
-within 15 gone "$job" || bug "the save gave $(value save), and rank 1 is still inside exit(0) after 15 s"
-holds "the save gave $(value save), and the job ended"

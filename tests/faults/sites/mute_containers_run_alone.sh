@@ -1,5 +1,0 @@
-#!/usr/bin/env bash
-# As leftovers/hidden_ranks_run_alone.sh, but the program's standard error is dropped.
-# shellcheck disable=SC2089  # It is for `sh -c`.
-export SCRIPT='exec "$@" 2>/dev/null'
-source "$(dirname "$0")/../leftovers/hidden_ranks_run_alone.sh"

@@ -1,0 +1,34 @@
+#!/usr/bin/env bash
+# Rank 0 is killed, and its restarted script is stopped until the others have finished. It then stores the results for 22 s, beside a
+# child that it keeps stopped, and must be left to do so. CONTROL: nothing is stopped.
+source "$(dirname "$0")/../harness/graphs.sh"
+chain graph.csv 3 1500
+chmod 755 .  # munged wants every folder above its socket to be open.
+cat >script <<'END'
+#!/bin/sh
+echo $$ >"pid.$SLURM_PROCID"
+[ -z "$LANDFALL_RESTARTED" ] || [ "$CONTROL" != 0 ] || kill -s STOP $$
+[ -n "$LANDFALL_RESTARTED" ] || LANDFALL_STAGE=solve exec landfall replay graph.csv --workers 1 --checkpoint-every 0.1
+until [ -e solved ]; do sleep 0.2; done
+sleep 60 &
+[ "$CONTROL" != 0 ] || kill -s STOP $!
+echo storing; sleep 22; echo stored
+kill -s KILL $!
+END
+chmod +x script
+cat >operate <<'END'
+RESTARTS=1 sbatch --wait --ntasks=3 --output=log "$CHECKOUT/examples/slurm/job.sbatch" ./script &
+within 30 has log 'saved [0-9]' || exit
+kill -s KILL "$(<pid.0)"
+control || within 60 test -e landfall-1.0/stopped-0 || exit
+within 60 have 2 'landfall-1.0/succeeded-*' || exit
+touch solved
+kill -s CONT "$(<pid.0)"
+wait $!
+END
+export -f within has have control
+"$CHECKOUT/scripts/with-slurm" bash operate
+status=$?
+has log storing || broken "the script never came to its last step"
+{ ((status == 0)) && has log stored; } || bug "the job gave $status, with no results: $(last log '^landfall: ')"
+holds "the results are stored"

@@ -1,5 +1,0 @@
-#!/usr/bin/env bash
-# A solver in C, on hosts that each have a real sshd.
-source "$(dirname "${BASH_SOURCE[0]}")/../harness.sh"
-
-on_hosts() { build ../user/wave -O2 -lm && steps ssh_hosts; }
