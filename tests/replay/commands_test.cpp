@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "launch/local_job.hpp"
+#include "launch/system.hpp"
 #include "os/affinity.hpp"
 #include "tests/support/temporary_folder.hpp"
 
@@ -215,6 +216,14 @@ TEST_F(Commands, TraceHoldsEveryTaskAndTransfer) {
   EXPECT_EQ(events["X"], report["tasks"]);
   EXPECT_EQ(events["b"], report["transfers"]);
   EXPECT_EQ(events["e"], report["transfers"]);
+}
+
+TEST_F(Commands, TheBreakdownHasARowForEachRank) {
+  const json report = run_for_json({"replay", small_graph(), "--breakdown", path("times.md")});
+  const std::string tables = launch::contents_of(path("times.md"));
+  EXPECT_THAT(tables, HasSubstr(report["digest"].get<std::string>()));
+  for (int rank = 0; rank < report["ranks"]; ++rank)
+    EXPECT_THAT(tables, HasSubstr("\n| " + std::to_string(rank) + " | "));
 }
 
 // One trace is too short to leave the stream's buffer before the end.

@@ -45,6 +45,7 @@ constexpr unsigned local_restarts = 10;
 
 struct ReplayArguments : GraphArguments {
   fs::path trace;
+  fs::path breakdown;
   std::string worker_class = "normal";
   std::optional<bool> pin;
   std::optional<unsigned> reserved_cores;
@@ -218,6 +219,8 @@ void run_part(ReplayArguments arguments, Options job) {
     options.trace_path = trace_of_rank(arguments.trace, job.rank);
     require_writable(options.trace_path);
   }
+  options.breakdown_path = arguments.breakdown;
+  if (job.rank == 0 && !arguments.breakdown.empty()) require_writable(arguments.breakdown);
   replay::Part part = load_part(arguments, job.rank, ranks_on_host);
 
   if (!arguments.outbox.empty()) {
@@ -280,6 +283,7 @@ launch::Command rank_command(const ReplayArguments& arguments, Rank ranks, Threa
   if (!arguments.checkpoint_dir.empty()) add("checkpoint-dir", arguments.checkpoint_dir);
   if (arguments.pin) add("pin", *arguments.pin);
   if (!arguments.trace.empty()) add("trace", (outbox / "trace").string());
+  if (!arguments.breakdown.empty()) add("breakdown", fs::absolute(arguments.breakdown).string());
   return command;
 }
 
@@ -343,6 +347,7 @@ void add_replay_command(CLI::App& app) {
       ->required();
   arguments->add_to(command);
   command.add_option("--trace", arguments->trace, "Write tasks and transfers here, for Perfetto");
+  command.add_option("--breakdown", arguments->breakdown, "Write here where the time went");
   command.add_option("--worker-class", arguments->worker_class, "Scheduling class of the workers")
       ->check(CLI::IsMember({"background", "normal"}))
       ->capture_default_str();

@@ -160,7 +160,7 @@ class Resumer {
   /// then, so that the other ranks finish theirs.
   void write_trace() {
     try {
-      turn_->attempt.write_trace();
+      turn_->attempt.write_files();
     } catch (const std::exception&) {
       trace_failure_ = std::current_exception();
     }

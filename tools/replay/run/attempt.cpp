@@ -1,10 +1,12 @@
 #include "replay/run/attempt.hpp"
 
 #include <algorithm>
+#include <fstream>
 
 #include <fmt/format.h>
 
 #include "common/random.hpp"
+#include "replay/run/breakdown.hpp"
 
 namespace landfall::replay {
 namespace {
@@ -36,6 +38,7 @@ struct Attempt::Figures {
   Waits record_waits;
   Waits callback_waits;
   Waits urgent_waits;
+  std::uint64_t disk_bytes = 0;  ///< Not merged.
 
   void merge(const Figures& other) {
     const auto add = [&](auto member) { report.*member += other.report.*member; };
@@ -93,6 +96,8 @@ void Attempt::agree_on_graph(const Part& part) {
     }
   };
   require_same(part.totals.fingerprint, [](auto, auto) { return "different graphs"; });
+  require_same(options_.breakdown_path.empty(),
+               [](auto, auto) { return "different options: give --breakdown to all, or to none"; });
   require_same(part.knows_relays, [](auto, auto) {
     return "parts from different versions of Landfall: run `landfall prepare` again";
   });
@@ -112,7 +117,8 @@ void Attempt::start(const Part& part, Resumption resumption) {
   }
   part_ = &part;
   runner_.emplace(part, options_.window, messenger_, scheduler_, *failure_, std::move(resumption));
-  if (!options_.trace_path.empty()) runner_->record_spans();
+  if (!options_.trace_path.empty() || !options_.breakdown_path.empty()) runner_->record_spans();
+  ready_at_ = Clock::now();
   team_.barrier();  // Clocks are compared while no rank is busy warming its memory.
   clock_ = team_.synchronize_clocks();
   runner_->post_receives(clock_);
@@ -139,13 +145,42 @@ void Attempt::wait_until(const std::function<bool()>& holds) {
 Report Attempt::conclude(const History& history) {
   wait_until([this] { return runner_->finished(); });
   team_.barrier();
-  const Figures all = team_.reduce(measure(history), std::mem_fn(&Figures::merge));
+  const Figures own = measure(history);
+  const Figures all = team_.reduce(own, std::mem_fn(&Figures::merge));
+  if (!options_.breakdown_path.empty()) gather_breakdown(own, all.finish());
   if (team_.leads() && options_.on_report) options_.on_report(all.finish());
   return team_.broadcast(all.finish());
 }
 
-void Attempt::write_trace() {
+void Attempt::gather_breakdown(const Figures& own, const Report& report) {
+  const std::vector<Span>& spans = runner_->spans();
+  const std::array quarters = quarters_of(*part_, spans, start_ns_);
+  const double most_done = team_.broadcast(quantile(team_.gather(quarters.back()), 0.9));
+  const std::vector<RankTimes> ranks = team_.gather(
+      RankTimes{.rank = messenger_.rank(),
+                .joined = seconds(joined_at_ - options_.launched_at),
+                .ready = seconds(ready_at_ - options_.launched_at),
+                .quarters = quarters,
+                .activities = activities_of(*part_, spans, scheduler_.workers(), start_ns_,
+                                            start_ns_ + static_cast<std::int64_t>(most_done * 1e9)),
+                .worker_time = own.report.worker_time,
+                .progress_cpu = own.report.progress_cores_mean,
+                .disk_bytes = own.disk_bytes});
+  Waits tiles;
+  for (BlockIndex block = part_->tasks.size(); block < spans.size(); ++block) {
+    if (part_->blocks[block].bytes > max_record_bytes && spans[block].end_ns != 0)
+      tiles.add(spans[block].end_ns - spans[block].begin_ns);
+  }
+  tiles = team_.reduce(tiles, std::mem_fn(&Waits::merge));
+  if (team_.leads()) breakdown_ = breakdown_text(report, tiles.percentiles(), ranks);
+}
+
+void Attempt::write_files() {
   scheduler_.wait_until_idle();
+  if (!breakdown_.empty() && !(std::ofstream(options_.breakdown_path) << breakdown_).flush()) {
+    throw std::system_error(errno, std::generic_category(),
+                            "cannot write " + options_.breakdown_path);
+  }
   if (options_.trace_path.empty()) return;
   replay::write_trace(options_.trace_path, *part_, runner_->spans(), start_ns_);
 }
@@ -190,7 +225,8 @@ Attempt::Figures Attempt::measure(const History& history) {
       .recoveries = history.recoveries,
       .resumed_tasks = history.resumed_tasks,
       .earlier_seconds = earlier};
-  return {report, tally.record_waits, tally.callback_waits, tally.urgent_waits};
+  return {report, tally.record_waits, tally.callback_waits, tally.urgent_waits,
+          after.disk_bytes - before_.disk_bytes};
 }
 
 }  // namespace landfall::replay

@@ -35,7 +35,8 @@ class Attempt {
   void wait_until(const std::function<bool()>& holds);
   /// Waits for the tasks of all ranks.
   Report conclude(const History& history);
-  void write_trace();
+  /// The trace and the breakdown, if they were asked for.
+  void write_files();
 
   /// Stops the tasks. Returns the first failure, of which `error` may be only a consequence.
   Exception fail(const std::exception& error);
@@ -49,6 +50,7 @@ class Attempt {
  private:
   struct Figures;
   Figures measure(const History& history);
+  void gather_breakdown(const Figures& own, const Report& report);
 
   Messenger& messenger_;
   Scheduler& scheduler_;
@@ -61,8 +63,11 @@ class Attempt {
   JobClock clock_;
   Usage before_;
   std::int64_t start_ns_ = 0;
+  Clock::time_point joined_at_ = Clock::now();
+  Clock::time_point ready_at_{};
   Clock::time_point started_at_{};
   Clock::time_point next_progress_{};
+  std::string breakdown_;
 };
 
 }  // namespace landfall::replay

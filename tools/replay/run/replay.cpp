@@ -29,7 +29,7 @@ Report run_part(const Part& part, Messenger& messenger, Scheduler& scheduler,
     attempt->agree_on_graph(part);
     attempt->start(part, {});
     const Report report = attempt->conclude({});
-    attempt->write_trace();
+    attempt->write_files();
     return report;
   } catch (const std::exception& error) {
     const Exception first = attempt->fail(error);

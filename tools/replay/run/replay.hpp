@@ -18,6 +18,8 @@ struct ReplayOptions {
   Clock::time_point launched_at = Clock::now();
   /// Where to write this rank's trace. Empty: none is recorded.
   std::string trace_path{};
+  /// Where rank 0 writes the tables of where the time went. Every rank must have one, or none.
+  std::string breakdown_path{};
   /// Called ten times a second with the number of this rank's tasks that are done.
   std::function<void(std::uint64_t)> on_progress{};
   /// Called on rank 0 before any trace is written, so that a full disk does not cost the report.

@@ -32,6 +32,7 @@ Usage Usage::now(Scheduler& scheduler) {
   return {.worker_cpu = workers,
           .progress_cpu = cpu_time(CLOCK_PROCESS_CPUTIME_ID) - workers - caller,
           .page_faults = static_cast<std::uint64_t>(self.ru_minflt + self.ru_majflt),
+          .disk_bytes = static_cast<std::uint64_t>(self.ru_inblock + self.ru_oublock) * 512,
           // Not getrusage's figure, which starts at the size of the process that launched this one.
           .peak_rss_bytes = process_status_bytes("VmHWM:").value_or(0)};
 }

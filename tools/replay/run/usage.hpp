@@ -16,6 +16,7 @@ struct Usage {
   std::chrono::nanoseconds worker_cpu{};
   std::chrono::nanoseconds progress_cpu{};  ///< Of every thread but the workers and the caller.
   std::uint64_t page_faults = 0;
+  std::uint64_t disk_bytes = 0;
   std::uint64_t peak_rss_bytes = 0;
 };
 
