@@ -1,8 +1,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <ranges>
 #include <span>
+#include <string_view>
 #include <utility>
 
 #include "landfall/channel.hpp"
@@ -12,6 +14,15 @@ namespace landfall {
 
 inline constexpr Tag max_multicast_tag = (Tag{1} << 63) - 1;
 inline constexpr Tag max_reduce_tag = (Tag{1} << 60) - 1;
+
+/// That of a new group. Every member waits for a barrier or a sum, so it passes routine traffic.
+inline constexpr std::int32_t default_collective_priority = 1 << 30;
+
+/// For the operations that every member takes part in. Members need not agree on them.
+struct CollectiveOptions {
+  std::optional<std::int32_t> priority{};  ///< As a send's. Empty: the group's.
+  std::string_view label{};                ///< Names it in errors and status reports.
+};
 
 /// Operations that a group of ranks performs together, on a channel that nothing else uses.
 ///
@@ -31,43 +42,50 @@ class LANDFALL_API Collectives {
   /// Pending operations carry on.
   ~Collectives();
 
+  /// For this member's later operations that take `CollectiveOptions`, unless those give one.
+  void set_priority(std::int32_t priority);
+
   /// Completes once every member has entered.
-  void barrier(Callback callback);
+  void barrier(Callback callback, CollectiveOptions options = {});
 
   /// Replaces each of `values` with the combination of all members' values, taken in rank order.
   /// The result has the same bits on every member, and in every run with these members and sizes.
   /// `how` is a `Reduce`, or an associative function `T(const T& lower, const T& higher)`. That
   /// runs on workers, unless it is wrapped in `AtOnce`.
   template <LastingRange R, typename How>
-  void allreduce(R&& values, How how, Callback callback) {
+  void allreduce(R&& values, How how, Callback callback, CollectiveOptions options = {}) {
     using Element = std::ranges::range_value_t<R>;
     allreduce_bytes(std::forward<R>(values), Combiner::of<Element>(std::move(how)),
-                    std::move(callback));
+                    std::move(callback), options);
   }
-  void allreduce_bytes(MutableBuffer values, Combiner combiner, Callback callback);
+  void allreduce_bytes(MutableBuffer values, Combiner combiner, Callback callback,
+                       CollectiveOptions options = {});
 
   /// `values` is a block for each member, in rank order, and `counts` has their numbers of
   /// elements. This member's block becomes the combination of all members' values for it. The other
   /// blocks are left unspecified.
   template <LastingRange R, typename How>
-  void reduce_scatter(R&& values, std::span<const std::size_t> counts, How how, Callback callback) {
+  void reduce_scatter(R&& values, std::span<const std::size_t> counts, How how, Callback callback,
+                      CollectiveOptions options = {}) {
     using Element = std::ranges::range_value_t<R>;
     reduce_scatter_bytes(std::forward<R>(values), counts, Combiner::of<Element>(std::move(how)),
-                         std::move(callback));
+                         std::move(callback), options);
   }
   void reduce_scatter_bytes(MutableBuffer values, std::span<const std::size_t> counts,
-                            Combiner combiner, Callback callback);
+                            Combiner combiner, Callback callback, CollectiveOptions options = {});
 
   /// `values` is cut as for `reduce_scatter`. Each block becomes a copy of its own member's.
   template <LastingRange R>
-  void all_gather(R&& values, std::span<const std::size_t> counts, Callback callback) {
+  void all_gather(R&& values, std::span<const std::size_t> counts, Callback callback,
+                  CollectiveOptions options = {}) {
     using T = std::ranges::range_value_t<R>;
     all_gather_bytes(std::forward<R>(values), counts, sizeof(T), std::move(callback),
-                     Combiner::identity_of_type<T>());
+                     Combiner::identity_of_type<T>(), options);
   }
   /// Members compare their `type`, unless it is 0.
   void all_gather_bytes(MutableBuffer values, std::span<const std::size_t> counts,
-                        std::size_t element_bytes, Callback callback, std::uint32_t type = 0);
+                        std::size_t element_bytes, Callback callback, std::uint32_t type = 0,
+                        CollectiveOptions options = {});
 
   /// Combines this rank's `tile` with the values of each of `contributors`, in rank order, and
   /// leaves the result in it. The same contributors and values give the same bits, whenever they

@@ -96,29 +96,31 @@ inline Pending async_receive(const Channel& channel, Sources sources, Tag tag, M
   });
 }
 
-inline Pending async_barrier(Collectives& group) {
-  return Pending([&](Callback done) { group.barrier(std::move(done)); });
+inline Pending async_barrier(Collectives& group, CollectiveOptions options = {}) {
+  return Pending([&](Callback done) { group.barrier(std::move(done), options); });
 }
 
 template <LastingRange R, typename How>
-Pending async_allreduce(Collectives& group, R&& values, How how) {
+Pending async_allreduce(Collectives& group, R&& values, How how, CollectiveOptions options = {}) {
   return Pending([&](Callback done) {
-    group.allreduce(std::forward<R>(values), std::move(how), std::move(done));
+    group.allreduce(std::forward<R>(values), std::move(how), std::move(done), options);
   });
 }
 
 template <LastingRange R, typename How>
 Pending async_reduce_scatter(Collectives& group, R&& values, std::span<const std::size_t> counts,
-                             How how) {
+                             How how, CollectiveOptions options = {}) {
   return Pending([&](Callback done) {
-    group.reduce_scatter(std::forward<R>(values), counts, std::move(how), std::move(done));
+    group.reduce_scatter(std::forward<R>(values), counts, std::move(how), std::move(done), options);
   });
 }
 
 template <LastingRange R>
-Pending async_all_gather(Collectives& group, R&& values, std::span<const std::size_t> counts) {
-  return Pending(
-      [&](Callback done) { group.all_gather(std::forward<R>(values), counts, std::move(done)); });
+Pending async_all_gather(Collectives& group, R&& values, std::span<const std::size_t> counts,
+                         CollectiveOptions options = {}) {
+  return Pending([&](Callback done) {
+    group.all_gather(std::forward<R>(values), counts, std::move(done), options);
+  });
 }
 
 template <LastingRange R, typename How>

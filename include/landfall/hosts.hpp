@@ -15,6 +15,7 @@ struct HostSlot {
   std::uint16_t port = 0;  ///< 0 if the file gives none.
   /// The destination for ssh, if the file gives a user, capitals or a port for it. Else empty.
   std::string login{};
+  std::string rack{};  ///< Empty if the file gives none.
 
   bool operator==(const HostSlot&) const = default;
 };

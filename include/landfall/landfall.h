@@ -444,6 +444,11 @@ LANDFALL_API landfall_code landfall_collectives_create(const landfall_channel* c
 /// Pending operations carry on.
 LANDFALL_API void landfall_collectives_free(landfall_collectives* collectives);
 
+/// For this member's later barriers, allreduces, reduce-scatters and all-gathers. It starts at
+/// 1 << 30, so that they pass routine traffic.
+LANDFALL_API landfall_code landfall_collectives_set_priority(landfall_collectives* collectives,
+                                                             int32_t priority);
+
 LANDFALL_API landfall_code landfall_barrier(landfall_collectives* collectives,
                                             landfall_callback callback, void* context);
 LANDFALL_API landfall_code landfall_allreduce(landfall_collectives* collectives, void* values,

@@ -101,6 +101,10 @@ struct LANDFALL_API Options {
   /// This process has no rank yet, and `rank` is not used. `join` waits until the job's log shows a
   /// retired rank, and takes it. If the job ends first, the process exits with 0.
   bool spare = false;
+
+  /// Any text, the same for the ranks behind one scarce link, such as a rack's or a zone's. A
+  /// relayed block then crosses that link about once. Empty: as the hosts file says, if it does.
+  std::string rack{};
 };
 
 }  // namespace landfall

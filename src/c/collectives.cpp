@@ -78,6 +78,11 @@ void landfall_collectives_free(landfall_collectives* collectives) {
   delete reinterpret_cast<Collectives*>(collectives);
 }
 
+landfall_code landfall_collectives_set_priority(landfall_collectives* collectives,
+                                                int32_t priority) {
+  return guarded([&] { unwrap(collectives).set_priority(priority); });
+}
+
 landfall_code landfall_barrier(landfall_collectives* collectives, landfall_callback callback,
                                void* context) {
   return guarded([&] { unwrap(collectives).barrier(to_callback(callback, context)); });

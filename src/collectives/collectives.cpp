@@ -71,26 +71,29 @@ struct Collectives::State {
   /// Pending operations notice a restart by themselves.
   ~State() { registry->forget(channel, this); }
 
-  void post(Request request, Callback callback) {
+  void post(Request request, Callback callback, CollectiveOptions options) {
     // A replacement would count from zero, and wait for an operation that the others are past.
     if (!watches_restarts) {
       registry->watch_restarts(channel, this, members);
       watches_restarts = true;
     }
     try {
-      start(requests++, std::move(request), std::move(callback));
+      start(requests++, std::move(request), std::move(callback), options);
     } catch (const std::bad_alloc&) {
       --requests;  // Nothing was posted, so the other members still wait on that number.
       throw;
     }
   }
 
-  void start(std::uint64_t number, Request request, Callback callback) {
+  void start(std::uint64_t number, Request request, Callback callback, CollectiveOptions options) {
     Setting setting{.channel = channel,
                     .registry = registry,
                     .members = members,
                     .shared_tags = TagBlock::shared(first_number + number % most_under_way),
-                    .name = fmt::format("{} {}", name_of(request.kind), number),
+                    .name = options.label.empty()
+                                ? fmt::format("{} {}", name_of(request.kind), number)
+                                : std::string(options.label),
+                    .priority = options.priority.value_or(priority),
                     .callback = std::move(callback)};
     std::string fault = seat ? request.fault(seat->members().size())
                              : fmt::format("rank {} is not a member", channel.rank());
@@ -133,6 +136,7 @@ struct Collectives::State {
   std::shared_ptr<collectives::Registry> registry = collectives::Registry::of(channel);
   std::uint64_t first_number = 0;
   std::shared_ptr<const collectives::Seat> seat;  ///< Null unless this rank is a member.
+  std::atomic<std::int32_t> priority = default_collective_priority;
   std::atomic<bool> watches_restarts = false;
   std::atomic<std::uint64_t> requests = 0;
 };
@@ -143,27 +147,34 @@ Collectives::Collectives(Collectives&& other) noexcept = default;
 Collectives& Collectives::operator=(Collectives&& other) noexcept = default;
 Collectives::~Collectives() = default;
 
-void Collectives::barrier(Callback callback) { state_->post({}, std::move(callback)); }
+void Collectives::set_priority(std::int32_t priority) { state_->priority = priority; }
 
-void Collectives::allreduce_bytes(MutableBuffer values, Combiner combiner, Callback callback) {
-  state_->post({Kind::allreduce, values.bytes(), {}, std::move(combiner)}, std::move(callback));
+void Collectives::barrier(Callback callback, CollectiveOptions options) {
+  state_->post({}, std::move(callback), options);
+}
+
+void Collectives::allreduce_bytes(MutableBuffer values, Combiner combiner, Callback callback,
+                                  CollectiveOptions options) {
+  state_->post({Kind::allreduce, values.bytes(), {}, std::move(combiner)}, std::move(callback),
+               options);
 }
 
 void Collectives::reduce_scatter_bytes(MutableBuffer values, std::span<const std::size_t> counts,
-                                       Combiner combiner, Callback callback) {
+                                       Combiner combiner, Callback callback,
+                                       CollectiveOptions options) {
   state_->post(
       {Kind::reduce_scatter, values.bytes(), {counts.begin(), counts.end()}, std::move(combiner)},
-      std::move(callback));
+      std::move(callback), options);
 }
 
 void Collectives::all_gather_bytes(MutableBuffer values, std::span<const std::size_t> counts,
-                                   std::size_t element_bytes, Callback callback,
-                                   std::uint32_t type) {
+                                   std::size_t element_bytes, Callback callback, std::uint32_t type,
+                                   CollectiveOptions options) {
   state_->post({Kind::all_gather,
                 values.bytes(),
                 {counts.begin(), counts.end()},
                 {.combine = {}, .element_bytes = element_bytes, .identity = type}},
-               std::move(callback));
+               std::move(callback), options);
 }
 
 void Collectives::reduce_bytes(const Sources& contributors, Tag tag, MutableBuffer tile,

@@ -104,7 +104,7 @@ class Root final : public Participant {
       send(rank, ready.tags[control_index], {bytes_of(start_).bytes(), tile_}, [] {});
       return;
     }
-    send(rank, ready.tags[control_index], bytes_of(start_).bytes());
+    tell(rank, ready.tags[control_index], bytes_of(start_).bytes(), [] {});
     receive(rank, tags()[control_index], {}, [this] {
       if (--receivers_missing_ > 0) return;
       take_back([version = start_.edition.version](Machine& machine) {
@@ -136,7 +136,7 @@ class Receiver final : public Participant {
   void begin() override {
     // That may start a thread, which is no work for a later step.
     if (is_relayed(buffer_.size()) && !find_relays()) return;
-    send(root_, result_.tag, bytes_of(ready_).bytes());
+    tell(root_, result_.tag, bytes_of(ready_).bytes(), [] {});
     receive(root_, tags()[control_index], {bytes_of(start_), buffer_}, [this] { fetch_tile(); });
   }
 
@@ -160,7 +160,7 @@ class Receiver final : public Participant {
 
   /// During this round trip, it still feeds the ranks that the root had already sent to it.
   void report_to_root() {
-    send(root_, start_.root_tags[control_index], {}, [this] {
+    tell(root_, start_.root_tags[control_index], {}, [this] {
       take_back(
           [edition = start_.edition](Machine& machine) { machine.downloads().drop(edition); });
     });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstddef>
 #include <initializer_list>
@@ -73,8 +74,13 @@ class Operation : public std::enable_shared_from_this<Operation> {
   OperationId send(Rank rank, Tag tag, std::initializer_list<ConstBuffer> pieces, auto next) {
     return send(rank, tag, std::span(pieces), std::move(next));
   }
-  void send(Rank rank, Tag tag, ConstBuffer block) {
-    send(rank, tag, {block}, [] {});
+  /// For a few bytes that only arrange a transfer. At the tile's own priority, each of several in a
+  /// row would wait for all the records that are queued by then.
+  void tell(Rank rank, Tag tag, ConstBuffer word, auto next) {
+    if (!may_post()) return;
+    detail::send(channel(), rank, tag, {&word, 1}, then(std::move(next)),
+                 {std::max(setting_.priority, default_collective_priority), setting_.name},
+                 extras());
   }
   void receive(Rank rank, Tag tag, std::span<const MutableBuffer> pieces, auto next) {
     if (!may_post()) return;

@@ -175,7 +175,8 @@ class Owner final : public TreeMember {
       }
     }
     for (std::size_t index = 1; index < ranks_.size(); ++index)
-      send(ranks_[index], offers_[index].tags[place_index], bytes_of(places_[index]).bytes());
+      tell(ranks_[index], offers_[index].tags[place_index], bytes_of(places_[index]).bytes(),
+           [] {});
     place_ = places_[0];
     start_flow();
   }
@@ -196,11 +197,13 @@ class Contributor final : public TreeMember {
  private:
   void begin() override {
     const Rank owner = result_.peer;
-    send(owner, TagBlock::for_offers(result_.tag),
-         {bytes_of(offer_).bytes(), request_.values.first(is_offered_whole() ? result_.size : 0)},
-         [] {});
-    if (!is_offered_whole())
-      receive(owner, tags()[place_index], {bytes_of(place_)}, [this] { take_place(); });
+    const Tag tag = TagBlock::for_offers(result_.tag);
+    if (is_offered_whole()) {
+      send(owner, tag, {bytes_of(offer_).bytes(), request_.values}, [] {});
+      return;
+    }
+    tell(owner, tag, bytes_of(offer_).bytes(), [] {});
+    receive(owner, tags()[place_index], {bytes_of(place_)}, [this] { take_place(); });
   }
 
   void take_place() {

@@ -13,6 +13,7 @@
 #include "node/unawaited.hpp"
 #include "protocol/base/forwarder.hpp"
 #include "protocol/base/resumer.hpp"
+#include "protocol/bulk/urgency.hpp"
 #include "wire/checksum.hpp"
 
 namespace landfall {
@@ -46,6 +47,8 @@ OperationId post(detail::Core& core, detail::Draft operation, detail::Extras ext
   operation->needs_all = extras.needs_all;
   operation->is_inner = extras.is_inner;
   operation->patient = extras.is_patient;
+  if (extras.block_bytes > 0)
+    operation->least_size_class = protocol::size_class_of(extras.block_bytes);
   // The control thread must not be held while another thread exits, as the program's callbacks are.
   if (extras.is_inner) operation->on_completion = &Operation::call_back;
   return core.post(std::move(operation));

@@ -32,6 +32,8 @@ struct Extras {
   bool is_inner = false;
   /// A send, inner or with an `alarm`, whose confirmation may wait to ride on a message back.
   bool is_patient = false;
+  /// Of the block that this is a chunk of. Much smaller messages pass the block's chunks.
+  std::uint64_t block_bytes = 0;
 };
 
 /// Gives an operation all that its post says but for the buffer and the callback.

@@ -25,6 +25,12 @@ struct Identity {
   std::uint64_t host = 0;  ///< The same for the ranks that share an address.
 };
 
+/// When a message goes, among those that share a link.
+struct Precedence {
+  std::int32_t priority = 0;
+  std::uint64_t block_bytes = 0;  ///< A chunk waits for what its whole block would wait for.
+};
+
 /// All that the store's logic needs from the world, so that tests can simulate it.
 ///
 /// The logic runs in steps, one at a time, and takes no lock. Every function that it passes to the
@@ -32,9 +38,9 @@ struct Identity {
 class Host {
  public:
   // As on a `Channel`.
-  virtual void send(Rank rank, Tag tag, std::span<const ConstBuffer> pieces, std::int32_t priority,
+  virtual void send(Rank rank, Tag tag, std::span<const ConstBuffer> pieces, Precedence precedence,
                     Callback done) = 0;
-  virtual OperationId receive(Rank rank, Tag tag, MutableBuffer buffer, std::int32_t priority,
+  virtual OperationId receive(Rank rank, Tag tag, MutableBuffer buffer, Precedence precedence,
                               Callback done) = 0;
   /// A receive that nothing is sent to. It ends when it is cancelled, or with the peer's session.
   virtual OperationId guard(Rank rank, Tag tag, Callback ended) = 0;

@@ -33,7 +33,7 @@ void Peers::tell(Rank rank, const Control& control, ConstBuffer payload, Callbac
   auto header = std::make_unique<Header>(encode(control));
   const std::array pieces{ConstBuffer(header.get(), sizeof(Header)), payload};
   host_.send(rank, control_tag, std::span(pieces).first(payload.bytes().empty() ? 1 : 2),
-             std::numeric_limits<std::int32_t>::max(),
+             {std::numeric_limits<std::int32_t>::max()},
              [this, header = std::move(header), sent = std::move(sent)](Completion done) mutable {
                // The peer had no memory for it. Its session goes on, so it would wait for ever.
                if (done.error.code == ErrorCode::no_room) host_.revoke(done.error.message);

@@ -161,16 +161,17 @@ std::shared_ptr<const void> Service::on_release(Function<void()> step,
   return token;
 }
 
-void Service::send(Rank rank, Tag tag, std::span<const ConstBuffer> pieces, std::int32_t priority,
+void Service::send(Rank rank, Tag tag, std::span<const ConstBuffer> pieces, Precedence precedence,
                    Callback done) {
-  detail::send(channel_, rank, tag, pieces, as_step(std::move(done)), {priority, label},
-               {.is_inner = true, .is_patient = true});
+  detail::send(channel_, rank, tag, pieces, as_step(std::move(done)), {precedence.priority, label},
+               {.is_inner = true, .is_patient = true, .block_bytes = precedence.block_bytes});
 }
 
-OperationId Service::receive(Rank rank, Tag tag, MutableBuffer buffer, std::int32_t priority,
+OperationId Service::receive(Rank rank, Tag tag, MutableBuffer buffer, Precedence precedence,
                              Callback done) {
   return detail::receive(channel_, rank, tag, {&buffer, 1}, as_step(std::move(done)),
-                         {priority, label}, {.is_inner = true});
+                         {precedence.priority, label},
+                         {.is_inner = true, .block_bytes = precedence.block_bytes});
 }
 
 OperationId Service::guard(Rank rank, Tag tag, Callback ended) {

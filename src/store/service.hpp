@@ -43,9 +43,9 @@ class Service final : public std::enable_shared_from_this<Service>,
   std::atomic<bool> has_store = false;
 
  private:
-  void send(Rank rank, Tag tag, std::span<const ConstBuffer> pieces, std::int32_t priority,
+  void send(Rank rank, Tag tag, std::span<const ConstBuffer> pieces, Precedence precedence,
             Callback done) override;
-  OperationId receive(Rank rank, Tag tag, MutableBuffer buffer, std::int32_t priority,
+  OperationId receive(Rank rank, Tag tag, MutableBuffer buffer, Precedence precedence,
                       Callback done) override;
   OperationId guard(Rank rank, Tag tag, Callback ended) override;
   [[nodiscard]] bool has_session_with(Rank rank) const override;

@@ -1,3 +1,4 @@
+#include "tests/collectives/posts.hpp"
 #include "tests/store/stores.hpp"
 #include "tests/support/scenario.hpp"
 
@@ -42,6 +43,40 @@ TEST_P(AnUrgentGetOnRank, DoesNotWaitWithAPrefetchOfItsBlock) {
   });
   job.await("checked", 2);
   job.kill({0, 1, 2});
+}
+
+class ASmallSendBehind : public testing::TestWithParam<std::string> {};
+INSTANTIATE_TEST_SUITE_P(, ASmallSendBehind, testing::Values("get", "multicast"));
+
+// The block's chunks are as large as the message, and by then many of them are on their way.
+TEST_P(ASmallSendBehind, PassesTheChunksOfALargeBlock) {
+  constexpr std::size_t chunk = 256 * kib;
+  constexpr std::size_t large = 64 * chunk;
+  Scenario job({.ranks = 2, .own_networks = true, .link_bits_per_second = 50'000'000});
+  job.start([&](Node& node) {
+    const Store store(node.channel(store_channel));
+    Collectives group(node.channel(store_channel));
+    const bool gets = GetParam() == "get";
+    if (node.rank() == 0) {
+      gets ? publish(store, wanted, pattern(large)) : multicast(group, 1, 0, pattern(large));
+      job.await("under way");
+      send(node, 1, 0, pattern(chunk));
+      job.linger("sent");
+    }
+    std::optional<Get> get;
+    if (gets) get.emplace(store, 0, wanted);
+    if (!gets) receive_multicast(group, 0, 1, 0, large);
+    const auto arrived = [&] { return inspect(store).bytes_from_owners / chunk; };
+    EXPECT_TRUE(eventually([&] { return arrived() >= 20; }));
+    const Transfer small = receive(node, 0, 0, chunk);
+    job.mark("under way");
+    const std::uint64_t before = arrived();
+    EXPECT_TRUE(small.holds(chunk));
+    EXPECT_LT(arrived() - before, 8);
+    job.linger("checked");
+  });
+  job.await("checked");
+  job.kill({0, 1});
 }
 
 }  // namespace

@@ -11,8 +11,8 @@ class SimulatedNetwork::Process final : public store::Host {
   Process(SimulatedNetwork& network, store::Identity identity)
       : self(identity), machine(*this, identity), network_(network) {}
 
-  void send(Rank rank, Tag tag, std::span<const ConstBuffer> pieces, std::int32_t /*priority*/,
-            Callback done) override {
+  void send(Rank rank, Tag tag, std::span<const ConstBuffer> pieces,
+            store::Precedence /*precedence*/, Callback done) override {
     post({.is_send = true,
           .from = self.rank,
           .to = rank,
@@ -20,13 +20,13 @@ class SimulatedNetwork::Process final : public store::Host {
           .pieces = {pieces.begin(), pieces.end()},
           .done = std::move(done)});
   }
-  OperationId receive(Rank rank, Tag tag, MutableBuffer buffer, std::int32_t /*priority*/,
+  OperationId receive(Rank rank, Tag tag, MutableBuffer buffer, store::Precedence /*precedence*/,
                       Callback done) override {
     return post(
         {.from = rank, .to = self.rank, .tag = tag, .buffer = buffer, .done = std::move(done)});
   }
   OperationId guard(Rank rank, Tag tag, Callback ended) override {
-    return receive(rank, tag, {}, 0, std::move(ended));
+    return receive(rank, tag, {}, {}, std::move(ended));
   }
   [[nodiscard]] bool has_session_with(Rank rank) const override {
     return network_.now_ >= network_.lost_until_[std::minmax(self.rank, rank)];

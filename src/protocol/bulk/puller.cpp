@@ -54,7 +54,8 @@ void Puller::pull(const Transfer& transfer, std::uint64_t from, std::uint64_t to
   pull.missing_bytes = std::min(to, transfer.operation->size) - from;
   pull.urgency = {
       .negated_priority = -std::int64_t{transfer.priority},
-      .size_class = size_class_of(transfer.operation->size),
+      .size_class = std::max<unsigned>(size_class_of(transfer.operation->size),
+                                       transfer.operation->least_size_class),
       .round = rounds_.enter(transfer.peer, transfer.priority, transfer.operation->size),
       .distance = config_.rank - transfer.peer};
   ++source.pulls;

@@ -243,7 +243,9 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
   chunk.offset = frame.tag;
   chunk.size = frame.size;
   chunk.urgency = {.negated_priority = -std::int64_t{frame.priority},
-                   .size_class = size_class_of(std::max(message_bytes, frame.size)),
+                   .size_class = std::max<unsigned>(
+                       size_class_of(std::max(message_bytes, frame.size)),
+                       transfer != nullptr ? transfer->operation->least_size_class : 0),
                    .round = transfer != nullptr ? *transfer->round : 0,
                    .distance = stream.peer - config_.rank};
   if (transfer != nullptr) ++transfer->users;

@@ -97,11 +97,12 @@ void Downloads::handle(Rank /*source*/, const Pull& pull) {
     return;
   }
   auto pending = std::make_shared<const Pull>(pull);
-  const OperationId receive = host_.receive(
-      pull.feeder, tag_of(pull.fetch.id, pull.chunk), download->chunk(pull.chunk), pull.priority,
-      [this, pending, memory = download->memory](const Completion& done) {
-        handle_chunk(*pending, done);
-      });
+  const OperationId receive =
+      host_.receive(pull.feeder, tag_of(pull.fetch.id, pull.chunk), download->chunk(pull.chunk),
+                    {pull.priority, download->buffer.size()},
+                    [this, pending, memory = download->memory](const Completion& done) {
+                      handle_chunk(*pending, done);
+                    });
   download->receives[pull.chunk] = receive;
   if (!is_relayed(pull)) return;
   peers_.tell(pull.feeder, Feed{pull.fetch, pull.chunk, pull.priority});
@@ -183,7 +184,8 @@ void Downloads::handle(Rank source, const Feed& feed) {
   const bool is_held = found != downloads_.end() && feed.chunk < max_chunks &&
                        (found->second.held & only(feed.chunk)) != 0;
   const ConstBuffer chunk = is_held ? found->second.chunk(feed.chunk) : ConstBuffer();
-  host_.send(source, tag_of(feed.fetch.id, feed.chunk), {&chunk, 1}, feed.priority,
+  host_.send(source, tag_of(feed.fetch.id, feed.chunk), {&chunk, 1},
+             {feed.priority, is_held ? found->second.buffer.size() : 0},
              [memory = is_held ? found->second.memory : nullptr](const Completion&) {});
 }
 
@@ -215,7 +217,7 @@ void Downloads::finish(Download& download, const Error& error) {
 
 /// A receive with no room fails the send that it matches, which frees the feeder's buffer.
 void Downloads::discard_chunk(const Pull& pull) {
-  host_.receive(pull.feeder, tag_of(pull.fetch.id, pull.chunk), {}, 0, [](const Completion&) {});
+  host_.receive(pull.feeder, tag_of(pull.fetch.id, pull.chunk), {}, {}, [](const Completion&) {});
 }
 
 void Downloads::add_to(StoreSnapshot& snapshot) const {

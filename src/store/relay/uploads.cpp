@@ -160,7 +160,8 @@ void Uploads::begin(Upload& upload, const Swarm::Transfer& transfer) {
   const ConstBuffer chunk =
       chunk_of(upload.block.as<std::byte>(), transfer.chunk, upload.swarm.is_cached());
   ++sending_[upload.edition.version];
-  host_.send(transfer.receiver, tag_of(fetcher.id, transfer.chunk), {&chunk, 1}, upload.priority,
+  host_.send(transfer.receiver, tag_of(fetcher.id, transfer.chunk), {&chunk, 1},
+             {upload.priority, upload.block.size()},
              [this, version = upload.edition.version, block = upload.block](const Completion&) {
                has_sent_a_chunk_ = true;
                if (--sending_[version] == 0) sending_.erase(version);

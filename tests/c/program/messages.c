@@ -237,6 +237,7 @@ static void reduce_at_once(landfall_collectives* group, landfall_rank rank) {
                                     .name = "appended digits",
                                     .at_once = true};
   Outcome outcome;
+  OK(landfall_collectives_set_priority(group, (int32_t)rank));  // Members need not agree.
   OK(landfall_allreduce_by(group, digits, 1, &append, INTO(outcome)));
   OK(await(&outcome));
   CHECK(strcmp(digits, "012") == 0);
