@@ -1,10 +1,15 @@
+find_package(CLI11 REQUIRED)
+
 add_executable(landfall-bench-adapters main.cpp onetbb_host.cpp openmp_host.cpp starpu_host.cpp)
 add_executable(landfall-bench-hosts own_cost.cpp)
 add_executable(landfall-bench-interfaces interfaces/main.cpp interfaces/callbacks.cpp interfaces/starpu.cpp)
 add_executable(landfall-bench-mpirun mpirun.cpp)
+add_executable(landfall-bench-queues queues.cpp)
 
 set(adapters landfall::onetbb landfall::openmp landfall::starpu)
 target_link_libraries(landfall-bench-adapters PRIVATE landfall_bench ${adapters})
 target_link_libraries(landfall-bench-hosts PRIVATE ${adapters})
 target_link_libraries(landfall-bench-interfaces PRIVATE ${adapters})
 target_link_libraries(landfall-bench-mpirun PRIVATE landfall_bench)
+target_link_libraries(landfall-bench-queues PRIVATE landfall landfall_common fmt::fmt CLI11::CLI11 ${adapters})
+target_include_directories(landfall-bench-queues PRIVATE ${PROJECT_SOURCE_DIR})
