@@ -1,75 +1,124 @@
 #pragma once
 
-#include <array>
+#include <algorithm>
 #include <atomic>
+#include <bit>
 #include <cstdint>
+#include <vector>
 
 #include "landfall/handover.hpp"
-#include "landfall/ready_queue.hpp"
+#include "landfall/job_stack.hpp"
 
 namespace landfall::scheduling {
 
-/// Numbered jobs, oldest first. The first few can be taken without the pool's lock, on which
-/// workers with short jobs would otherwise put each other to sleep.
+/// Jobs for many workers, which take them strictly oldest first. No call sleeps, spins or
+/// allocates.
+///
+/// A push goes onto a stack. One worker at a time *shows* the stack's jobs in a ring, from which a
+/// take costs two atomic additions, however many workers try at once. More are shown when half of
+/// the ring's jobs are gone, so the other workers go on meanwhile. See journal/ready-queues.md.
 class JobLine {
  public:
   struct Taken {
     Job* job = nullptr;
-    std::uint64_t number = 0;  ///< From 1.
+    std::uint64_t number = 0;  ///< From 1, and higher for a later job.
   };
 
-  // Any thread may call these.
+  explicit JobLine(std::size_t workers) : ring_(std::bit_ceil(workers * places_per_worker)) {}
 
-  /// Nothing if it takes the lock to tell.
-  Taken try_to_take() { return take_shown(0); }
-  [[nodiscard]] std::uint64_t taken() const { return taken_.load() & ~locked_only; }
-  [[nodiscard]] bool empty() const { return taken() == added_.load(); }
-
-  // These need the lock.
-
-  void append(Batch jobs) {
-    added_ += jobs.size();
-    rest_.append(std::move(jobs));
+  void push(Batch jobs) {
+    unshown_.fetch_add(jobs.size(), std::memory_order_relaxed);
+    incoming_.push(std::move(jobs));
   }
+
+  /// Nothing if there is no job, or if another worker is about to show the next. That worker must
+  /// then see to it that they are taken, so ask `can_take` after every call.
   Taken take() {
     for (;;) {
-      const Taken next = take_shown(locked_only);
-      if (next.job != nullptr || rest_.empty()) return next;
-      show_more();
+      const std::int64_t left = available_.fetch_sub(1) - 1;
+      if (left < 0) {
+        ++available_;
+        if (!show_more()) return {};
+      } else if (const Taken next = take_shown(); next.job != nullptr) {
+        if (left <= low_water_.load(std::memory_order_relaxed)) show_more();
+        return next;
+      }
     }
   }
-  [[nodiscard]] std::uint64_t added() const { return added_; }
-  /// From now on `try_to_take` finds nothing.
-  void require_lock() { taken_ |= locked_only; }
+
+  [[nodiscard]] bool can_take() const { return can_show() || available_ > 0; }
+  /// Unlike `!can_take()`, it counts the jobs that are being shown.
+  [[nodiscard]] bool empty() const {
+    return incoming_.empty() && rest_state_ == Rest::none && available_ <= 0;
+  }
+  /// Roughly, while others push or take.
+  [[nodiscard]] std::size_t size() const {
+    return unshown_.load(std::memory_order_relaxed) +
+           std::max<std::int64_t>(available_.load(std::memory_order_relaxed), 0);
+  }
 
  private:
-  static constexpr std::uint64_t locked_only = std::uint64_t{1} << 63;
+  static constexpr std::size_t places_per_worker = 256;
 
-  /// A place is used again only after its job was taken, so a stale reading loses the exchange.
-  Taken take_shown(std::uint64_t ignored_flag) {
-    for (std::uint64_t state = taken_.load();;) {
-      const std::uint64_t count = state & ~ignored_flag;
-      if (count >= shown_.load()) return {};
-      Job* const job = front_[count % front_.size()].load(std::memory_order_relaxed);
-      if (!taken_.compare_exchange_weak(state, state + 1)) continue;
-      detail::take_over_at(this);
-      return {job, count + 1};
+  struct Place {
+    std::atomic<std::uint64_t> number{0};  ///< 0 while it is free.
+    Job* job = nullptr;
+  };
+  enum class Rest { none, some, in_use };
+
+  Place& place_of(std::uint64_t number) { return ring_[number & (ring_.size() - 1)]; }
+
+  Taken take_shown() {
+    const std::uint64_t number = ++taken_;
+    Place& place = place_of(number);
+    if (place.number.load(std::memory_order_acquire) != number) return {};  // It was passed over.
+    detail::take_over_at(this);
+    Job* const job = place.job;
+    place.number.store(0, std::memory_order_release);
+    return {job, number};
+  }
+
+  [[nodiscard]] bool can_show() const {
+    const Rest rest = rest_state_;
+    return rest == Rest::some || (rest == Rest::none && !incoming_.empty());
+  }
+
+  bool show_more() {
+    if (!can_show() || rest_state_.exchange(Rest::in_use) == Rest::in_use) return false;
+    const std::uint64_t first = shown_;
+    const std::uint64_t last = taken_ + ring_.size();
+    std::size_t jobs = 0;
+    if (rest_.size() < last - first) rest_.append(incoming_.take());
+    while (shown_ < last && !rest_.empty()) {
+      Place& place = place_of(++shown_);
+      // A worker that lost its core a whole lap ago has yet to take this one.
+      if (place.number.load(std::memory_order_acquire) != 0) continue;
+      place.job = rest_.pop();
+      place.number.store(shown_, std::memory_order_release);
+      ++jobs;
     }
-  }
-
-  void show_more() {
-    std::uint64_t count = shown_.load();
-    for (std::size_t n = 0; n < front_.size() && !rest_.empty(); ++n)
-      front_[count++ % front_.size()].store(rest_.pop(), std::memory_order_relaxed);
     detail::hand_over_at(this);
-    shown_.store(count);
+    unshown_.fetch_sub(jobs, std::memory_order_relaxed);
+    const auto added = static_cast<std::int64_t>(shown_ - first);
+    low_water_.store((available_.fetch_add(added) + added) / 2, std::memory_order_relaxed);
+    rest_state_ = rest_.empty() ? Rest::none : Rest::some;
+    return true;
   }
 
-  Batch rest_;
+  std::vector<Place> ring_;
+
+  alignas(64) JobStack incoming_;
+  std::atomic<std::size_t> unshown_{0};
+
+  /// Shown and not claimed. A claim that finds none takes it below zero for a moment.
+  alignas(64) std::atomic<std::int64_t> available_{0};
   std::atomic<std::uint64_t> taken_{0};
-  std::atomic<std::uint64_t> shown_{0};
-  std::atomic<std::uint64_t> added_{0};
-  std::array<std::atomic<Job*>, 256> front_{};
+  std::atomic<std::int64_t> low_water_{0};
+
+  /// Whoever sets `in_use` owns the two members below.
+  alignas(64) std::atomic<Rest> rest_state_{Rest::none};
+  Batch rest_;  ///< Off the stack, with no room in the ring.
+  std::uint64_t shown_ = 0;
 };
 
 }  // namespace landfall::scheduling
