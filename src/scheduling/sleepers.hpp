@@ -11,6 +11,7 @@
 #include <memory>
 #include <vector>
 
+#include "landfall/handover.hpp"
 #include "landfall/idle_wait.hpp"
 
 namespace landfall::scheduling {
@@ -26,6 +27,7 @@ class Sleepers {
     if (!wait) return;
     Bed& bed = beds_[worker];
     bed.given = std::move(wait);
+    detail::hand_over_at(&bed);
     bed.wait = bed.given.get();
     bed.futex.wake();
   }
@@ -36,7 +38,7 @@ class Sleepers {
     word_of(worker) |= bit_of(worker);
     if (!has_work()) {
       this_threads_ = {this, worker};
-      beds_[worker].wait.load()->sleep();
+      wait_of(worker).sleep();
       this_threads_ = {};
     }
     claim(worker);
@@ -98,11 +100,17 @@ class Sleepers {
   std::atomic<std::uint64_t>& word_of(std::size_t worker) { return asleep_[worker / 64]; }
   static std::uint64_t bit_of(std::size_t worker) { return std::uint64_t{1} << worker % 64; }
 
+  IdleWait& wait_of(std::size_t worker) {
+    IdleWait& wait = *beds_[worker].wait;
+    detail::take_over_at(&beds_[worker]);
+    return wait;
+  }
+
   bool claim(std::size_t worker) {
     const std::uint64_t bit = bit_of(worker);
     return (word_of(worker) & bit) != 0 && (word_of(worker).fetch_and(~bit) & bit) != 0;
   }
-  bool wake(std::size_t worker) { return claim(worker) && beds_[worker].wait.load()->wake(); }
+  bool wake(std::size_t worker) { return claim(worker) && wait_of(worker).wake(); }
 
   static inline thread_local Caller this_threads_{};
 

@@ -13,6 +13,7 @@
 #include "landfall/job_stack.hpp"
 #include "landfall/ordered_queue.hpp"
 #include "landfall/thread_pool.hpp"
+#include "scheduling/sleepers.hpp"
 #include "tests/support/inbox.hpp"
 
 namespace landfall {
@@ -147,6 +148,56 @@ TEST(ThreadPool, OneBatchWakesEveryWorker) {
     pool.push(std::move(batch));
     for (int i = 0; i < workers; ++i) ASSERT_EQ(done.next(), 1);
   }
+}
+
+TEST(ThreadPool, OneBatchWakesEachOfHundredsOfWorkers) {
+  constexpr int workers = 200;
+  std::latch all_running(workers);
+  ThreadPool pool(workers);
+  std::this_thread::sleep_for(test::a_while);
+  Batch batch;
+  for (int i = 0; i < workers; ++i) batch.push(Job::from([&] { all_running.arrive_and_wait(); }));
+  pool.push(std::move(batch));
+  all_running.wait();
+}
+
+// Each job waits for the one before it, so one that all workers passed over would hang the pool.
+TEST(ThreadPool, StartsEachPushersJobsInOrder) {
+  constexpr int jobs = 3'000;
+  std::vector<std::atomic<int>> ended(3);
+  {
+    ThreadPool pool(4);
+    std::vector<std::jthread> pushers;
+    pushers.reserve(ended.size());
+    for (std::atomic<int>& count : ended) {
+      pushers.emplace_back([&] {
+        for (int job = 0; job < jobs; ++job) {
+          pool.submit([&count, job] {
+            for (int seen = count; seen != job; seen = count) count.wait(seen);
+            ++count;
+            count.notify_all();
+          });
+        }
+      });
+    }
+  }
+  for (const std::atomic<int>& count : ended) EXPECT_EQ(count, jobs);
+}
+
+TEST(Sleepers, CountsOnNoWorkerThatHasYetToFallAsleep) {
+  scheduling::Sleepers sleepers(2);
+  const Inbox<bool> woke;
+  const std::jthread second([&] {
+    sleepers.sleep_unless(1, [] { return false; });
+    woke(true);
+  });
+  while (sleepers.count() == 0) std::this_thread::yield();
+  sleepers.sleep_unless(0, [&] {
+    sleepers.wake_one();
+    EXPECT_FALSE(woke.stays_empty(test::patience));
+    return false;
+  });
+  sleepers.wake_all();
 }
 
 TEST(ThreadPool, LosesNoWakeUp) {
