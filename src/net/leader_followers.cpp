@@ -126,6 +126,9 @@ void LeaderFollowers::Sleeper::sleep() {
 
 bool LeaderFollowers::follow(Sleeper& worker) {
   const std::lock_guard lock(mutex_);
+  // Otherwise two workers would take turns on a chain, and each would find its core cold.
+  if (!followers_.empty() && leader_ == &followers_.back().poller_ && followers_.back().is_asleep_)
+    promote(worker.poller_);
   followers_.push_back(worker);
   if (leader_ != &control_poller_ || control_ == Control::working) return false;
   promote(worker.poller_);
