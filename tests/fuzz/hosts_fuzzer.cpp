@@ -16,7 +16,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   }
   std::string clean = "rank,host,port\n";
   for (std::size_t rank = 0; rank < slots.size(); ++rank) {
-    auto& [host, port, login] = slots[rank];
+    auto& [host, port, login, rack] = slots[rank];
     if (landfall::bootstrap::says_total(host)) return 0;  // A table refuses such a name.
     login.clear();                                        // A table has no column for it.
     clean += fmt::format("{},{},{}\n", rank, host, port == 0 ? "" : fmt::to_string(port));
