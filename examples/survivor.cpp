@@ -60,24 +60,7 @@ int main() try {
   ThreadPool pool;
   const Node node = Node::join(Options::from_environment(), pool);
   Checkpoints checkpoints(node);
-  // Ten tries outlast a minute's outage of the network or the keeper.
-  for (int outages = 0, setbacks = 0;;) {
-    const auto [error, view] =
-        block_on<NextView>([&](auto then) { node.next_view(std::move(then)); });
-    if (error.code == ErrorCode::no_keeper && ++outages <= 10) continue;
-    if (error) throw Exception(error.code, error.message);
-    outages = 0;
-    try {
-      work(view, checkpoints);
-      return 0;
-    } catch (const Exception& failure) {
-      if (failure.code() == ErrorCode::try_again && ++setbacks <= 10) {
-        std::this_thread::sleep_for(std::chrono::seconds(1));
-      } else if (!calls_for_next_view(failure.code()) && failure.code() != ErrorCode::no_keeper) {
-        throw;
-      }
-    }
-  }
+  run_in_views(node, [&](const View& view) { work(view, checkpoints); });
 } catch (const std::exception& failure) {
   std::cerr << "survivor: " << failure.what() << '\n';
   return 1;

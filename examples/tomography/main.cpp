@@ -106,25 +106,9 @@ void invert(const Settings& settings) {
   landfall::onetbb::ArenaQueue queue(arena);
   const auto node = landfall::Node::join(landfall::Options::from_environment(), queue);
   landfall::Checkpoints checkpoints(node, {settings.folder, "tomography"});
-  // Ten tries outlast a minute's outage of the network or the keeper.
-  for (int outages = 0, setbacks = 0;;) {
-    const auto [error, view] =
-        landfall::block_on<landfall::NextView>([&](auto then) { node.next_view(std::move(then)); });
-    if (error.code == landfall::ErrorCode::no_keeper && ++outages <= 10) continue;
-    if (error) throw landfall::Exception(error.code, error.message);
-    outages = 0;
-    try {
-      return attempt(settings, node, view, checkpoints, arena);
-    } catch (const landfall::Exception& failure) {
-      const landfall::ErrorCode code = failure.code();
-      if (code == landfall::ErrorCode::try_again && ++setbacks <= 10) {
-        std::this_thread::sleep_for(std::chrono::seconds(1));
-      } else if (!landfall::calls_for_next_view(code) && code != landfall::ErrorCode::no_keeper) {
-        throw;
-      }
-      say(fmt::format("interrupted: {}", failure.what()));
-    }
-  }
+  landfall::run_in_views(
+      node, [&](const landfall::View& view) { attempt(settings, node, view, checkpoints, arena); },
+      {.on_setback = [](const landfall::Error& error) { say("interrupted: " + error.message); }});
 }
 
 }  // namespace

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,14 +20,18 @@ inline constexpr PartId max_parts = 1U << 18;
 
 struct SavedBlock {
   PartId part = 0;
-  BlockKey key = 0;  ///< For the program's own use.
+  BlockKey key = 0;  ///< For the program's use. A block is compared with the last under its key.
   ConstBuffer bytes{};
+  /// In place of `bytes`, for a block that never changes. A checkpoint in memory then keeps this
+  /// pin and no copy, until a later one has taken its place. Any of Landfall's threads may drop the
+  /// pin.
+  Pinned pinned{};
 };
 
 struct RestoredBlock {
   PartId part = 0;
   BlockKey key = 0;
-  Pinned bytes{};  ///< Aligned to 64 bytes. It keeps its whole part in memory.
+  Pinned bytes{};  ///< Aligned to 64 bytes. It may keep its whole part in memory.
 };
 
 /// What `Checkpoints::restore` completes with. All members of a view get the same `state` and
@@ -41,6 +47,10 @@ struct Restored {
   State state = State::fresh;
   std::uint64_t step = 0;
   std::vector<RestoredBlock> blocks{};  ///< By rising part, then in the order of saving.
+  /// The last checkpoint was lost from memory, so this is the folder's newest, which may be older.
+  bool has_fallen_back = false;
+  /// With `bad_checkpoint`: nothing could bring it back, so the work may start from its beginning.
+  bool may_start_again = false;
 
   [[nodiscard]] bool ok() const { return !error; }
 };
@@ -53,6 +63,18 @@ struct CheckpointOptions {
   /// Says what the job computes, and on which input. A folder needs one, since a checkpoint that
   /// was saved with another subject is refused.
   std::string subject{};
+  /// Above zero, the job keeps both levels. Each save goes to memory, and one in each such time
+  /// also goes on to the folder, in the background.
+  std::chrono::milliseconds folder_every{};
+};
+
+struct SaveOptions {
+  /// Runs once, and never with an error, as soon as the save has let go of the blocks' `bytes`. It
+  /// is queued before the save's callback. In memory that takes one copy, and waits for no other
+  /// member.
+  Callback released{};
+  /// With both levels, the save succeeds only once it is in the folder too. All members must agree.
+  bool to_folder = false;
 };
 
 /// Saves the members' blocks where they outlive any one host, and restores them in a later view.
@@ -64,14 +86,12 @@ struct CheckpointOptions {
 /// These errors reach all members alike, and the view goes on. After any other, ask for the next.
 ///
 /// - `save_skipped`, from `save`: a disk, the memory or the keeper has failed it. Nothing is lost,
-/// so
-///   go on and save later.
+///   so go on and save later.
 /// - `try_again`, from `restore` or `finish`: a disk or the memory has failed it, which says
-/// nothing
-///   about the checkpoint. Call again, and do not start from the beginning. `no_keeper` is the same
-///   for a keeper that is down.
+///   nothing about the checkpoint. Call again, and do not start from the beginning. `no_keeper` is
+///   the same for a keeper that is down.
 /// - `bad_checkpoint`: it is proved lost or damaged, or the folder is another job's. End the job,
-///   unless the checkpoint was in memory: then the work may start from its beginning.
+///   unless `restore` says that the work `may_start_again`.
 /// - `invalid_argument`: the calls are wrong.
 ///
 /// Once `restore` has failed, `save` and `finish` fail with the same code and change nothing, until
@@ -79,7 +99,8 @@ struct CheckpointOptions {
 class LANDFALL_API Checkpoints {
  public:
   /// No message is sent. It will use the last two of each view's channels. Throws `Exception` if
-  /// the node has another or has used one, or if a folder has no subject.
+  /// the node has another or has used one, if a folder has no subject, or if
+  /// `folder_every` has no folder.
   explicit Checkpoints(const Channel& node, const CheckpointOptions& options = {});
   Checkpoints(Checkpoints&& other) noexcept;
   Checkpoints& operator=(Checkpoints&&) = delete;
@@ -90,11 +111,15 @@ class LANDFALL_API Checkpoints {
   /// the time it succeeds, the checkpoint would outlive the loss of another host.
   void restore(const View& view, std::vector<PartId> parts, Function<void(Restored)> callback);
 
-  /// Each part has its blocks from one member, or is empty. They must not change until the callback
-  /// starts. Success means that this checkpoint has taken the last one's place. After a failure, a
-  /// later view restores either that one or this, whole. Like `finish`, it refuses to drop a part
-  /// that no member has restored.
-  void save(std::uint64_t step, std::vector<SavedBlock> blocks, Callback callback);
+  /// Each part has its blocks from one member, or is empty. They must not change until `released`
+  /// or the callback starts. Success means that this checkpoint has taken the last one's place.
+  /// After a failure, a later view restores either that one or this, whole. Like `finish`, it
+  /// refuses to drop a part that no member has restored.
+  void save(std::uint64_t step, std::vector<SavedBlock> blocks, Callback callback,
+            SaveOptions options = {});
+
+  /// The step of the last checkpoint that this process has seen whole in the folder, if any.
+  [[nodiscard]] std::optional<std::uint64_t> step_in_folder() const;
 
   /// Call it once the job's results are safe, and before any member exits. It succeeds only if no
   /// checkpoint is left. A member that misses the news gets `finished` in its next view.

@@ -399,6 +399,25 @@ typedef struct landfall_commit {
 LANDFALL_API landfall_code landfall_next_view(const landfall_node* node,
                                               landfall_view_handler handler, void* context);
 LANDFALL_API bool landfall_calls_for_next_view(landfall_code code);
+
+/// It returns `landfall_ok` once the work is done, or else the code of the operation that failed.
+/// The view lasts until it returns.
+typedef landfall_code (*landfall_view_work)(void* context, const landfall_view* view);
+
+typedef struct landfall_recovery_options {
+  size_t struct_size;
+  uint64_t time_for_keeper_ms;   ///< How long an outage is waited out. 0 means 90 s.
+  landfall_callback on_setback;  ///< Hears of each failure that is followed by another try.
+} landfall_recovery_options;
+
+/// As `run_in_views`. It blocks, and returns the code of the failure that ended it, if any. Both
+/// functions run on this thread, and get `context`.
+LANDFALL_API landfall_code landfall_run_in_views(const landfall_node* node, landfall_view_work work,
+                                                 void* context,
+                                                 const landfall_recovery_options* options);
+/// As `View::on_end`. With `at_once`, the callback needs no worker, and must be short.
+LANDFALL_API landfall_code landfall_view_on_end(const landfall_view* view, bool at_once,
+                                                landfall_callback callback, void* context);
 /// It does not end the view. Pending operations carry on.
 LANDFALL_API void landfall_view_free(landfall_view* view);
 
@@ -564,6 +583,11 @@ LANDFALL_API landfall_code landfall_store_get(const landfall_store* store,
                                               landfall_get_callback callback, void* context,
                                               const landfall_get_options* options);
 LANDFALL_API landfall_code landfall_store_cancel(const landfall_store* store, landfall_get_id get);
+/// Pins memory of the program's, which must never change from now on. Once `block` is unpinned and
+/// no checkpoint holds it, any thread runs `release`, which may be null and must be short.
+LANDFALL_API landfall_code landfall_pin(const void* data, size_t size,
+                                        void (*release)(void* context), void* context,
+                                        landfall_pinned* block);
 LANDFALL_API void landfall_unpin(landfall_pinned* block);
 
 // Checkpoints -----------------------------------------------------------------------------------
@@ -578,8 +602,9 @@ typedef uint32_t landfall_part;
 
 typedef struct landfall_checkpoint_options {
   size_t struct_size;
-  const char* folder;   ///< Null: each part is kept in the memory of two hosts.
-  const char* subject;  ///< What the job computes, and on which input. A folder needs one.
+  const char* folder;        ///< Null: each part is kept in the memory of two hosts.
+  const char* subject;       ///< What the job computes, and on which input. A folder needs one.
+  uint64_t folder_every_ms;  ///< Above 0: saves go to memory, and this often to the folder too.
 } landfall_checkpoint_options;
 
 typedef struct landfall_saved_block {
@@ -588,6 +613,16 @@ typedef struct landfall_saved_block {
   const void* data;
   size_t size;
 } landfall_saved_block;
+
+typedef struct landfall_save_options {
+  size_t struct_size;
+  /// Runs once, with the save's context, as soon as the blocks may change again.
+  landfall_callback released;
+  /// Null, or one for each block. One that is not all zeros takes the place of that block's `data`
+  /// and `size`. The checkpoint makes a pin of its own, so the caller still unpins this one.
+  const landfall_pinned* pins;
+  bool to_folder;  ///< With both levels, the save succeeds only once it is in the folder too.
+} landfall_save_options;
 
 typedef struct landfall_restored_block {
   landfall_part part;
@@ -606,6 +641,8 @@ typedef struct landfall_restored {
   uint64_t step;
   landfall_restored_block* blocks;  ///< The list lasts until the callback returns.
   size_t count;
+  bool has_fallen_back;  ///< Memory's checkpoint was lost, so this is the folder's newest.
+  bool may_start_again;  ///< With `landfall_bad_checkpoint`: nothing could bring it back.
 } landfall_restored;
 
 typedef void (*landfall_restore_callback)(void* context, const landfall_completion* done,
@@ -629,6 +666,12 @@ LANDFALL_API landfall_code landfall_checkpoints_save(landfall_checkpoints* check
                                                      const landfall_saved_block* blocks,
                                                      size_t count, landfall_callback callback,
                                                      void* context);
+LANDFALL_API landfall_code landfall_checkpoints_save_with(
+    landfall_checkpoints* checkpoints, uint64_t step, const landfall_saved_block* blocks,
+    size_t count, landfall_callback callback, void* context, const landfall_save_options* options);
+/// False if this process has seen no checkpoint whole in the folder. Otherwise it sets `step`.
+LANDFALL_API bool landfall_checkpoints_step_in_folder(landfall_checkpoints* checkpoints,
+                                                      uint64_t* step);
 LANDFALL_API landfall_code landfall_checkpoints_finish(landfall_checkpoints* checkpoints,
                                                        landfall_callback callback, void* context);
 /// Fills `owners` with a member for each of `count` parts.

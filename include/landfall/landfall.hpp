@@ -6,6 +6,7 @@
 #include "landfall/node.hpp"
 #include "landfall/on_cores.hpp"
 #include "landfall/ordered_queue.hpp"
+#include "landfall/recovery.hpp"
 #include "landfall/store.hpp"
 #include "landfall/thread_pool.hpp"
 #include "landfall/view.hpp"

@@ -57,6 +57,10 @@ class LANDFALL_API View {
   /// Of all members, on a further channel.
   [[nodiscard]] Collectives& collectives() const;
 
+  /// Runs `callback` once the view has ended or the node has closed, with the cause as its error.
+  /// With `AtOnce` it needs no worker, so it can set a flag that cuts long tasks short.
+  void on_end(Callback callback) const;
+
   /// The last commit before this view began, if there was one.
   [[nodiscard]] const std::optional<Commit>& committed() const;
   /// Enters `commit` in the job's log, so that later views start from it. Call it once all have

@@ -23,7 +23,11 @@ void hand_over(landfall_restore_callback callback, void* context, Restored resto
   for (auto& [part, key, bytes] : restored.blocks)
     blocks.push_back({part, key, holding(landfall_pinned{bytes.data(), bytes.size(), {}}, bytes)});
   const landfall_restored result{static_cast<landfall_restored_state>(restored.state),
-                                 restored.step, blocks.data(), blocks.size()};
+                                 restored.step,
+                                 blocks.data(),
+                                 blocks.size(),
+                                 restored.has_fallen_back,
+                                 restored.may_start_again};
   const Completion done{.error = std::move(restored.error)};
   const landfall_completion completion = view_of(done);
   TaskGroups::call(callback, context, &completion, &result);
@@ -39,6 +43,7 @@ landfall_code landfall_checkpoints_create(const landfall_channel* node,
     CheckpointOptions chosen;
     override_if_set(chosen.folder, given.folder);
     override_if_set(chosen.subject, given.subject);
+    override_if_set(chosen.folder_every, std::min<std::uint64_t>(given.folder_every_ms, INT64_MAX));
     return new Checkpoints(unwrap(node), chosen);
   });
 }
@@ -64,11 +69,56 @@ landfall_code landfall_checkpoints_restore(landfall_checkpoints* checkpoints,
 landfall_code landfall_checkpoints_save(landfall_checkpoints* checkpoints, uint64_t step,
                                         const landfall_saved_block* blocks, size_t count,
                                         landfall_callback callback, void* context) {
+  return landfall_checkpoints_save_with(checkpoints, step, blocks, count, callback, context,
+                                        nullptr);
+}
+
+landfall_code landfall_checkpoints_save_with(landfall_checkpoints* checkpoints, uint64_t step,
+                                             const landfall_saved_block* blocks, size_t count,
+                                             landfall_callback callback, void* context,
+                                             const landfall_save_options* options) {
   return guarded([&] {
+    const landfall_save_options given = read_versioned(options);
     std::vector<SavedBlock> saved;
-    for (const landfall_saved_block& block : to_span(blocks, count))
-      saved.push_back({block.part, block.key, {block.data, block.size}});
-    checkpoints_of(checkpoints).save(step, std::move(saved), to_callback(callback, context));
+    for (const landfall_saved_block& block : to_span(blocks, count)) {
+      Pinned pin = given.pins != nullptr ? copy_from<Pinned>(given.pins[saved.size()]) : Pinned();
+      const ConstBuffer bytes = pin ? ConstBuffer() : ConstBuffer(block.data, block.size);
+      saved.push_back({block.part, block.key, bytes, std::move(pin)});
+    }
+    checkpoints_of(checkpoints)
+        .save(step, std::move(saved), to_callback(callback, context),
+              {to_callback(given.released, context), given.to_folder});
+  });
+}
+
+bool landfall_checkpoints_step_in_folder(landfall_checkpoints* checkpoints, uint64_t* step) {
+  std::optional<std::uint64_t> found;
+  const landfall_code code = guarded([&] {
+    found = checkpoints_of(checkpoints).step_in_folder();
+    if (found) *required(step, "the place for the step") = *found;
+  });
+  return code == landfall_ok && found;
+}
+
+landfall_code landfall_pin(const void* data, size_t size, void (*release)(void* context),
+                           void* context, landfall_pinned* block) {
+  return guarded([&] {
+    struct Release {
+      Release() = default;
+      Release(const Release&) = delete;
+      ~Release() {
+        if (function != nullptr) function(context);
+      }
+      void (*function)(void*) = nullptr;
+      void* context = nullptr;
+    };
+    required(block, "the place for the pin");
+    const auto owner = std::make_shared<Release>();
+    Pinned pin(to_buffer(data, size).bytes(), owner);
+    // Only now, since a call that fails leaves the memory with its caller.
+    owner->function = release;
+    owner->context = context;
+    *block = holding(landfall_pinned{data, size, {}}, pin);
   });
 }
 

@@ -35,4 +35,11 @@ Object take_from(View* view) {
   return object;
 }
 
+/// Empty if it holds none.
+template <typename Object, typename View>
+Object copy_from(const View& view) {
+  if (std::span(view.opaque).back() == 0) return {};
+  return *std::launder(reinterpret_cast<const Object*>(view.opaque));
+}
+
 }  // namespace landfall::c

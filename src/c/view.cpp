@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "landfall/recovery.hpp"
 #include "protocol/base/allocation.hpp"
 
 using namespace landfall;
@@ -44,6 +45,36 @@ landfall_code landfall_next_view(const landfall_node* node, landfall_view_handle
 
 bool landfall_calls_for_next_view(landfall_code code) {
   return calls_for_next_view(static_cast<ErrorCode>(code));
+}
+
+landfall_code landfall_run_in_views(const landfall_node* node, landfall_view_work work,
+                                    void* context, const landfall_recovery_options* options) {
+  return guarded([&] {
+    required(work, "the work");
+    const landfall_recovery_options given = read_versioned(options);
+    RecoveryOptions chosen;
+    override_if_set(chosen.time_for_keeper,
+                    std::min<std::uint64_t>(given.time_for_keeper_ms, INT64_MAX));
+    if (given.on_setback != nullptr) {
+      chosen.on_setback = [tell = to_callback(given.on_setback, context)](
+                              const Error& error) mutable { tell({.error = error}); };
+    }
+    const auto work_or_throw = [=](const View& view) {
+      const std::unique_ptr<landfall_view> handle(wrap(view));
+      const landfall_code code = work(context, handle.get());
+      if (code != landfall_ok)
+        throw Exception(static_cast<ErrorCode>(code), landfall_code_meaning(code));
+    };
+    run_in_views(unwrap(node), work_or_throw, std::move(chosen));
+  });
+}
+
+landfall_code landfall_view_on_end(const landfall_view* view, bool at_once,
+                                   landfall_callback callback, void* context) {
+  return guarded([&] {
+    Callback then = to_callback(required(callback, "the callback"), context);
+    unwrap(view).on_end(at_once ? Callback(AtOnce(std::move(then))) : std::move(then));
+  });
 }
 
 void landfall_view_free(landfall_view* view) { delete view; }

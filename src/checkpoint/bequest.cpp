@@ -289,7 +289,7 @@ bool Bequest::send_next_pieces(Candidate& candidate, bool only_last_copies) {
       piece.offset = has;
       piece.size = std::min(item.image.size() - has, candidate.question_bytes - question.size());
     }
-    append(question, piece).append(item.image.as<char>().data() + piece.offset, piece.size);
+    item.image.append_to(append(question, piece), piece.offset, piece.size);
     sent.push_back(index);
   }
   if (sent.empty()) return false;

@@ -43,7 +43,7 @@ class Bequest {
   };
   struct Item {
     ImageName name;
-    Pinned image;
+    Parcel image;
     std::vector<const Candidate*> holders{};
     bool is_on_two_hosts = false;
   };

@@ -54,13 +54,17 @@ struct Checkpoints::State {
         }),
         protocol(node, waiter, options, run_of(node.core().views.self)) {}
 
+  /// It needs `mutex`.
+  [[nodiscard]] Channel newest_channel() const {
+    return newest_view ? newest_view.channel() : node.channel(0);
+  }
+
   /// Runs `call` on the thread, and then `callback` on a worker. It needs `mutex`.
   void post(Function<void()> call, Callback callback) {
     // A failure that nobody hears counts as a send's does, until a later view makes up for it.
     // Drains wait only for a call with no callback, since a save may overlap many steps.
     const bool has_callback = static_cast<bool>(callback);
-    const Channel channel = newest_view ? newest_view.channel() : node.channel(0);
-    Callback done = detail::begin_work(channel, std::move(callback), !has_callback);
+    Callback done = detail::begin_work(newest_channel(), std::move(callback), !has_callback);
     ++pending;
     thread.run_at(
         {}, [this, has_callback, call = std::move(call), done = std::move(done)]() mutable {
@@ -81,13 +85,13 @@ struct Checkpoints::State {
     if (view != view_in_use.number() || !protocol.relies_on_copies()) return;
     // Once both copies of a part have left, a next view might fail the ranks that remain.
     const auto find_loss = [&](Callback done) {
-      node.core().command([pairs = protocol.copies().pairs(),
-                           done = std::move(done)](protocol::Engine& engine) mutable {
-        const bool is_lost = std::ranges::any_of(pairs, [&](const auto& pair) {
-          return engine.peer(pair.first).has_left && engine.peer(pair.second).has_left;
-        });
-        done({.error = {is_lost ? ErrorCode::bad_checkpoint : ErrorCode::ok}});
-      });
+      node.core().command(
+          [pairs = protocol.pairs(), done = std::move(done)](protocol::Engine& engine) mutable {
+            const bool is_lost = std::ranges::any_of(pairs, [&](const auto& pair) {
+              return engine.peer(pair.first).has_left && engine.peer(pair.second).has_left;
+            });
+            done({.error = {is_lost ? ErrorCode::bad_checkpoint : ErrorCode::ok}});
+          });
     };
     if (!checkpoint::error_of([&] { waiter.await(find_loss); }))
       end_view("a member has left before `finish`, with its copies of the checkpoint");
@@ -117,7 +121,7 @@ Checkpoints::Checkpoints(const Channel& node, const CheckpointOptions& options)
                     "a node can have only one `Checkpoints`, since the job's log has one series of "
                     "commits: keep the first, or run the further work as another stage");
   }
-  if (options.folder.empty()) hand_over_at_exit();
+  if (options.folder.empty() || options.folder_every.count() > 0) hand_over_at_exit();
 }
 
 Checkpoints::Checkpoints(Checkpoints&& other) noexcept = default;
@@ -157,16 +161,38 @@ void Checkpoints::restore(const View& view, std::vector<PartId> parts,
       [&state = *state_, view, parts = std::move(parts), result] {
         if (!view) throw Exception(ErrorCode::invalid_argument, "the view to restore in is empty");
         state.view_in_use = view;
-        *result = state.protocol.restore(view, parts);
+        const Error error =
+            checkpoint::error_of([&] { *result = state.protocol.restore(view, parts); });
+        result->may_start_again =
+            error.code == ErrorCode::bad_checkpoint && state.protocol.is_last_lost();
+        checkpoint::throw_if(error);
       },
       std::move(then));
 }
 
-void Checkpoints::save(std::uint64_t step, std::vector<SavedBlock> blocks, Callback callback) {
+void Checkpoints::save(std::uint64_t step, std::vector<SavedBlock> blocks, Callback callback,
+                       SaveOptions options) {
   const std::scoped_lock lock(state_->mutex);
-  state_->post([&protocol = state_->protocol, step,
-                blocks = std::move(blocks)]() mutable { protocol.save(step, std::move(blocks)); },
-               std::move(callback));
+  if (options.released)
+    options.released =
+        detail::begin_work(state_->newest_channel(), std::move(options.released), false);
+  auto call = [&state = *state_, step, blocks = std::move(blocks),
+               options = std::move(options)]() mutable {
+    const auto release = [&] {
+      if (Callback released = std::move(options.released))
+        released({.peer = state.node.rank(), .ready_at = Clock::now()});
+    };
+    const Error error = checkpoint::error_of([&] {
+      state.protocol.save({step, std::move(blocks), options.to_folder, release});
+    });
+    release();
+    checkpoint::throw_if(error);
+  };
+  state_->post(std::move(call), std::move(callback));
+}
+
+std::optional<std::uint64_t> Checkpoints::step_in_folder() const {
+  return state_->protocol.step_in_folder();
 }
 
 void Checkpoints::finish(Callback callback) {

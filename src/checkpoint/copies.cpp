@@ -6,64 +6,32 @@
 namespace landfall::checkpoint {
 namespace {
 
-constexpr Seat nobody = UINT32_MAX;
-/// A checkpoint must not hold up the blocks that tasks are waiting for.
-constexpr std::int32_t lowest_priority = INT32_MIN;
-
-/// What a census of the members finds out about one part.
-struct Holders {
-  Seat first = nobody;
-  Seat second = nobody;  ///< On another host than the first.
-};
-
 std::uint64_t room_of_the_host() { return os::free_memory_bytes() / 4; }
-
-/// Lends the images to the store, and takes them back even if the exchange fails.
-class Published {
- public:
-  Published(const Store& store, const Images& images) : store_(store) {
-    for (const auto& [name, image] : images) {
-      keys_.push_back(name.key());
-      store.publish(keys_.back(), image,
-                    detail::Waking(detail::any_sleeper(), [kept = image](const Completion&) {}));
-    }
-  }
-  Published(const Published&) = delete;
-  ~Published() {
-    for (const BlockKey key : keys_) store_.withdraw(key);
-  }
-
- private:
-  const Store& store_;
-  std::vector<BlockKey> keys_;
-};
-
-std::vector<Pinned> fetch(const Group& group, std::span<const BlockName> names) {
-  const auto fetched = std::make_shared<std::vector<Pinned>>();
-  group.waiter().await([&](Callback then) {
-    const std::thread::id sleeper = then.sleeper();
-    auto keep = [fetched, then = std::move(then)](Completion done,
-                                                  std::vector<Pinned> all) mutable {
-      *fetched = std::move(all);
-      then(std::move(done));
-    };
-    group.store().get_all({names.begin(), names.end()}, detail::Waking(sleeper, std::move(keep)),
-                          {.priority = lowest_priority});
-  });
-  return std::move(*fetched);
-}
 
 }  // namespace
 
-void Copies::add(const ImageName& name, Pinned image) {
-  const std::scoped_lock lock(mutex_);
-  images_.emplace(name, std::move(image));
+void Parcel::append_to(std::string& text, std::uint64_t offset, std::size_t size) const {
+  if (!kept_) return wire::append(text, packed_.as<std::byte>().subspan(offset, size));
+  text.resize(text.size() + size);
+  kept_->read_packed(offset, std::as_writable_bytes(std::span(text)).last(size));
 }
 
-Pinned Copies::find(const ImageName& name) const {
+void Copies::replace(const ImageName& name, std::shared_ptr<const KeptPart> kept) {
+  Images::node_type
+      dropped;  // Freed outside the lock, for which the control thread may be waiting.
+  const std::scoped_lock lock(mutex_);
+  dropped = images_.extract(name);
+  if (kept) images_.emplace(name, Parcel(std::move(kept)));
+}
+
+void Copies::add(const Label& label, const KeptParts& parts) {
+  for (const auto& [part, kept] : parts) replace({label.nonce, part}, kept);
+}
+
+std::uint64_t Copies::size_of(const ImageName& name) const {
   const std::scoped_lock lock(mutex_);
   const auto found = images_.find(name);
-  return found != images_.end() ? found->second : Pinned();
+  return found != images_.end() ? found->second.size() : 0;
 }
 
 Images Copies::images_of(const Label& label) const {
@@ -71,8 +39,23 @@ Images Copies::images_of(const Label& label) const {
   return {images_.lower_bound({label.nonce, 0}), images_.lower_bound({label.nonce, label.parts})};
 }
 
+KeptParts Copies::parts_of(const Label& label) const {
+  KeptParts parts;
+  for (const auto& [name, parcel] : images_of(label)) {
+    if (parcel.kept_) parts.emplace_hint(parts.end(), name.part, parcel.kept_);
+  }
+  return parts;
+}
+
+void Copies::unpack(const Label& label, Check check) {
+  for (auto& [name, parcel] : images_of(label)) {
+    if (const Pinned packed = std::move(parcel.packed_))
+      replace(name, KeptPart::unpack(packed.as<std::byte>(), check));
+  }
+}
+
 void Copies::keep_only(const Label& label) {
-  Images dropped;  // Freed outside the lock, for which the control thread may be waiting.
+  Images dropped;  // As in `replace`.
   const std::scoped_lock lock(mutex_);
   for (auto image = images_.begin(); image != images_.end();) {
     const auto next = std::next(image);
@@ -82,16 +65,10 @@ void Copies::keep_only(const Label& label) {
   std::erase_if(unfinished_, [&](const auto& image) { return image.first.nonce != label.nonce; });
 }
 
-void Copies::drop_damaged(const Label& label) {
-  for (const auto& image : images_of(label)) {
-    const Error error = error_of([&] { read_image(image.second, "a copy"); });
-    if (error.code != ErrorCode::bad_checkpoint) {
-      throw_if(error);
-      continue;
-    }
-    const std::scoped_lock lock(mutex_);
-    images_.erase(image.first);
-  }
+void Copies::drop_damaged(const Label& label, Check check) {
+  const KeptParts parts = parts_of(label);
+  for (const PartId part : damaged_among(places_in(parts), check))
+    replace({label.nonce, part}, nullptr);
 }
 
 std::uint64_t Copies::take(const Piece& piece, std::span<const std::byte> bytes) {
@@ -114,7 +91,7 @@ std::uint64_t Copies::take(const Piece& piece, std::span<const std::byte> bytes)
   std::ranges::copy(bytes, whole.subspan(piece.offset).begin());
   filled = std::max(filled, piece.offset + bytes.size());
   if (filled < whole.size()) return filled;
-  images_.emplace(piece.name, Pinned(whole, std::move(memory)));
+  images_.emplace(piece.name, Parcel(Pinned(whole, std::move(memory))));
   unfinished_.erase(found);
   return piece.image_bytes;
 }
@@ -144,51 +121,6 @@ void Copies::measure_room(const Group& group) {
   const std::scoped_lock lock(mutex_);
   room_bytes_ = room;
   taken_bytes_.clear();
-}
-
-void Copies::spread(Group& group, const Label& label, std::span<const PartId> wanted,
-                    const std::function<void()>& last_step) {
-  const Images held = images_of(label);
-  const Published published(group.store(), held);
-
-  std::vector<Holders> census(label.parts);
-  for (const auto& [name, image] : held) census[name.part].first = group.seat();
-  census = group.reduce(std::move(census), [hosts = group.hosts()](Holders lower, Holders higher) {
-    if (!hosts.has(lower.first)) return higher;
-    if (!hosts.has(lower.second) && hosts.has(higher.first))
-      lower.second = hosts.are_apart(lower.first, higher.first) ? higher.first : higher.second;
-    return lower;
-  });
-
-  std::set<std::pair<Rank, Rank>> pairs;
-  std::vector<ImageName> missing;
-  std::vector<BlockName> names;
-  for (PartId part = 0; part < label.parts; ++part) {
-    const auto [first, second] = census[part];
-    if (!group.hosts().has(first)) {
-      fail(ErrorCode::bad_checkpoint,
-           "the checkpoint of step {} is lost, with both ranks that kept part {}", label.step,
-           part);
-    }
-    const Seat partner = group.hosts().has(second) ? second : group.hosts().partner_of(first);
-    pairs.emplace(group.rank_at(first), group.rank_at(partner));
-    const bool must_keep = partner == group.seat();
-    const ImageName name{label.nonce, part};
-    if (held.contains(name) || !(must_keep || std::ranges::binary_search(wanted, part))) continue;
-    missing.push_back(name);
-    names.push_back({group.rank_at(first), name.key()});
-  }
-  group.together([&] {
-    // Each takes a few pending operations, of which a process has only so many.
-    constexpr std::size_t most_at_once = 1024;
-    for (std::size_t next = 0; next < names.size();) {
-      const auto some = std::span(names).subspan(next, std::min(most_at_once, names.size() - next));
-      for (Pinned& image : fetch(group, some)) add(missing[next++], std::move(image));
-    }
-    measure_room(group);
-    last_step();
-  });
-  pairs_ = std::move(pairs);
 }
 
 }  // namespace landfall::checkpoint

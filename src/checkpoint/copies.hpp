@@ -1,15 +1,17 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
-#include <set>
 #include <span>
 
 #include "checkpoint/group.hpp"
 #include "checkpoint/image.hpp"
+#include "checkpoint/kept_part.hpp"
 
 namespace landfall::checkpoint {
 
+/// Names one part of one checkpoint.
 struct ImageName {
   std::uint64_t nonce = 0;  ///< Of its checkpoint.
   std::uint64_t part = 0;
@@ -18,9 +20,26 @@ struct ImageName {
   auto operator<=>(const ImageName&) const = default;
 };
 
-using Images = std::map<ImageName, Pinned>;
+/// A part's packed form, as a process that leaves passes it on.
+class Parcel {
+ public:
+  explicit Parcel(std::shared_ptr<const KeptPart> kept) : kept_(std::move(kept)) {}
+  explicit Parcel(Pinned packed) : packed_(std::move(packed)) {}
 
-/// Some bytes of an image, from a process that leaves.
+  [[nodiscard]] std::uint64_t size() const { return kept_ ? kept_->packed_size() : packed_.size(); }
+  void append_to(std::string& text, std::uint64_t offset, std::size_t size) const;
+
+ private:
+  friend class Copies;
+
+  // It has one of the two. The control thread takes a part from a leaver, and leaves it packed.
+  std::shared_ptr<const KeptPart> kept_;
+  Pinned packed_;
+};
+
+using Images = std::map<ImageName, Parcel>;
+
+/// Some bytes of a parcel, from a process that leaves.
 struct Piece {
   ImageName name;
   std::uint64_t image_bytes = 0;
@@ -28,38 +47,31 @@ struct Piece {
   std::uint64_t size = 0;
 };
 
-/// The images that this process keeps in memory, for itself and for others. Any thread may use it,
-/// but for `spread` and `pairs`.
+/// The parts that this process keeps in memory, for itself and for others. Any thread may use it.
 class Copies {
  public:
   static constexpr std::uint64_t refused = UINT64_MAX;
 
-  void add(const ImageName& name, Pinned image);
-  /// Empty if this process lacks it.
-  [[nodiscard]] Pinned find(const ImageName& name) const;
-  /// Drops the images of every other checkpoint.
+  void add(const Label& label, const KeptParts& parts);
+  /// Of its packed form, or 0 if this process lacks it.
+  [[nodiscard]] std::uint64_t size_of(const ImageName& name) const;
+  /// It leaves out those that are still packed.
+  [[nodiscard]] KeptParts parts_of(const Label& label) const;
+  void unpack(const Label& label, Check check);
+  /// Drops the parts of every other checkpoint.
   void keep_only(const Label& label);
-  /// Drops each image of that checkpoint whose bytes are wrong.
-  void drop_damaged(const Label& label);
+  /// Drops each part of that checkpoint whose bytes are wrong.
+  void drop_damaged(const Label& label, Check check);
   /// Sets how much it may take, now that it has its share.
   void measure_room(const Group& group);
   /// The same for a process that has no view yet.
   void measure_room();
-  /// Returns how many of the image's first bytes this process now has, or `refused` if it has no
-  /// room. The pieces of one image may come from several processes, and the first takes all its
+  /// Returns how many of the parcel's first bytes this process now has, or `refused` if it has no
+  /// room. The pieces of one parcel may come from several processes, and the first takes all its
   /// room.
   std::uint64_t take(const Piece& piece, std::span<const std::byte> bytes);
   [[nodiscard]] Images images() const;
   [[nodiscard]] Images images_of(const Label& label) const;
-
-  /// All members call it. Afterwards two hosts have each part, and this member has the `wanted`
-  /// ones, which are in rising order. Throws `bad_checkpoint` if no member has some part.
-  /// `last_step` runs once this member has its images, and before the call returns on any member.
-  void spread(Group& group, const Label& label, std::span<const PartId> wanted,
-              const std::function<void()>& last_step);
-
-  /// The pairs of ranks to which the last `spread` has left some part.
-  [[nodiscard]] const std::set<std::pair<Rank, Rank>>& pairs() const { return pairs_; }
 
  private:
   struct Unfinished {
@@ -68,7 +80,9 @@ class Copies {
     std::uint64_t filled = 0;
   };
 
-  std::set<std::pair<Rank, Rank>> pairs_;
+  /// With null, it drops the part.
+  void replace(const ImageName& name, std::shared_ptr<const KeptPart> kept);
+
   mutable std::mutex mutex_;
   Images images_;
   std::map<ImageName, Unfinished> unfinished_;

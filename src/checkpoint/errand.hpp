@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <mutex>
 #include <string>
 
@@ -22,8 +23,15 @@ class Errand {
   std::unique_lock<std::mutex> reach(const std::string& path) {
     std::unique_lock lock(mutex_);
     if (is_abandoned_) fail(ErrorCode::revoked, "the work on {} was abandoned", path);
+    if (is_called_off_ && *is_called_off_)
+      fail(ErrorCode::try_again, "the work on {} was called off", path);
     progress_ = {path, Clock::now()};
     return lock;
+  }
+
+  /// For the work itself. From now on `reach` also throws once this is set, and the view goes on.
+  void heed(std::shared_ptr<const std::atomic<bool>> is_called_off) {
+    is_called_off_ = std::move(is_called_off);
   }
 
   [[nodiscard]] Progress progress() {
@@ -40,6 +48,7 @@ class Errand {
  private:
   std::mutex mutex_;
   std::atomic<bool> is_abandoned_ = false;
+  std::shared_ptr<const std::atomic<bool>> is_called_off_;
   Progress progress_;
 };
 

@@ -163,6 +163,16 @@ bool move_if_there(const fs::path& from, const fs::path& to) {
   return is_there(to);  // NFS may repeat a request that has succeeded.
 }
 
+void try_to_unlink(const fs::path& folder, std::span<const std::string> names, Errand& errand) {
+  const os::Descriptor opened(
+      ::open(folder.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  if (!opened) return;
+  for (const std::string& name : names) {
+    errand.reach(folder / name);
+    ::unlinkat(opened.get(), name.c_str(), 0);
+  }
+}
+
 void flush_folder(const fs::path& path) {
   const os::Descriptor folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   // Some file systems need no flush, and refuse one.

@@ -39,6 +39,10 @@ bool is_private(const std::filesystem::path& path);
 /// Renames `from` to a name that nobody else uses. False if it is not there any more.
 bool move_if_there(const std::filesystem::path& from, const std::filesystem::path& to);
 
+/// Deletes what it can of these files of a folder, unless that is a link.
+void try_to_unlink(const std::filesystem::path& folder, std::span<const std::string> names,
+                   Errand& errand);
+
 void flush_folder(const std::filesystem::path& path);
 /// Flushes each folder above `path` on its file system in which this user can have made one.
 void flush_parents(const std::filesystem::path& path);

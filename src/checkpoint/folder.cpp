@@ -34,6 +34,10 @@ std::optional<Start> start_named(const std::string& name) {
   return fields == 1 && name_of_start(start) == name ? std::optional(start) : std::nullopt;
 }
 
+std::string name_of_part(PartId part) {
+  return part == seal_part ? "sealed" : fmt::format("part-{}", part);
+}
+
 std::uint64_t layout_of(const Entry& entry) {
   const std::uint64_t version = entry.nonce >> random_bits;
   return version >= 2 && version <= layout_version ? version : 1;
@@ -62,7 +66,7 @@ std::uint64_t new_nonce() {
 fs::path Folder::path_of(const Entry& entry) const { return path_ / entry.name(); }
 
 fs::path Folder::path_of(const Entry& entry, PartId part) const {
-  return path_of(entry) / (part == seal_part ? "sealed" : fmt::format("part-{}", part));
+  return path_of(entry) / name_of_part(part);
 }
 
 void Folder::refresh() const { refresh_names(path_); }
@@ -277,23 +281,36 @@ void Folder::flush_draft(const Label& label) const {
   flush_folder(path_of(Entry::draft_of(label)));
 }
 
-void Folder::publish(const Label& label, Errand& errand) const {
-  const fs::path draft = path_of(Entry::draft_of(label));
-  const auto require_written = [&](PartId part) {
+/// A container may see a folder, and yet keep what it writes there to itself.
+void Folder::fail_as_unseen(const fs::path& file) const {
+  fail(ErrorCode::try_again, "all hosts must share {}, but this one does not see {}",
+       path_.string(), file.string());
+}
+
+void Folder::require_written(const Label& label, std::span<const PartId> parts,
+                             Errand& errand) const {
+  refresh(Entry::draft_of(label));
+  for (const PartId part : parts) {
     const std::string path = path_of(Entry::draft_of(label), part);
     errand.reach(path);
     const std::optional<std::uint64_t> size = size_of(path);
-    // A container may see a folder, and yet keep what it writes there to itself.
-    if (!size) {
-      fail(ErrorCode::try_again, "all hosts must share {}, but this one does not see {}",
-           path_.string(), path);
-    }
+    if (!size) fail_as_unseen(path);
     if (*size < empty_image_bytes)
       fail(ErrorCode::try_again, "the file server has kept only {} bytes of {}", *size, path);
-  };
+  }
+}
+
+void Folder::publish(const Label& label, Errand& errand) const {
+  const fs::path draft = path_of(Entry::draft_of(label));
   refresh();
-  for (PartId part = 0; part < label.parts; ++part) require_written(part);
-  require_written(seal_part);
+  require_written(label, {&seal_part, 1}, errand);
+  // One listing shows that the members have all written to the leader's folder.
+  std::vector<std::string> names = names_in(draft).value_or(std::vector<std::string>());
+  std::ranges::sort(names);
+  for (PartId part = 0; part < label.parts; ++part) {
+    if (!std::ranges::binary_search(names, name_of_part(part)))
+      fail_as_unseen(draft / name_of_part(part));
+  }
   if (!move_if_there(draft, path_of(Entry::of(label)))) fail_to("rename", draft, ENOENT);
   flush();
 }
@@ -309,6 +326,13 @@ void Folder::bar(const Entry& name) const { make_empty_file(path_of(name)); }
 bool Folder::is_barred(const Entry& name) const {
   std::error_code is_no_file;
   return !has_layout_1(name) && fs::file_size(path_of(name), is_no_file) == 0;
+}
+
+void Folder::thin_out(const Entry& withdrawn, std::span<const PartId> parts, Errand& errand) const {
+  std::vector<std::string> names;
+  std::ranges::transform(parts, std::back_inserter(names), name_of_part);
+  refresh(withdrawn);
+  try_to_unlink(path_of(withdrawn), names, errand);
 }
 
 void Folder::erase(const Entry& withdrawn) const {

@@ -95,6 +95,8 @@ class Folder {
   void write_seal(const Label& label, Origin origin, Errand& errand) const;
   /// Returns once all that this process has written to the draft would survive a power cut.
   void flush_draft(const Label& label) const;
+  /// Throws unless this host sees those files of the draft, each with at least a header.
+  void require_written(const Label& label, std::span<const PartId> parts, Errand& errand) const;
   /// Turns the draft into a checkpoint, unless it lacks a part or has been withdrawn.
   void publish(const Label& label, Errand& errand) const;
 
@@ -104,6 +106,8 @@ class Folder {
   /// get, unless it has that name already. A folder cannot be renamed onto a file.
   void bar(const Entry& name) const;
   [[nodiscard]] bool is_barred(const Entry& name) const;
+  /// Deletes what it can of the files of these parts, so that `erase` has little left to do.
+  void thin_out(const Entry& withdrawn, std::span<const PartId> parts, Errand& errand) const;
   /// Deletes a withdrawn entry, and nothing that a link leads to.
   void erase(const Entry& withdrawn) const;
   /// Another user's stays under a sticky bit, which is no failure: nobody can resume from a start.
@@ -120,6 +124,7 @@ class Folder {
     bool operator==(const Listing&) const = default;
   };
 
+  [[noreturn]] void fail_as_unseen(const std::filesystem::path& file) const;
   [[nodiscard]] Listing list() const;
   [[nodiscard]] Survey examine(const Entry& entry, Errand& errand) const;
   [[nodiscard]] Survey examine_all(Listing listing, Errand& errand) const;

@@ -5,6 +5,7 @@
 
 #include "checkpoint/failure.hpp"
 #include "checkpoint/image.hpp"
+#include "checkpoint/posts.hpp"
 #include "os/proc_file.hpp"
 
 namespace landfall::checkpoint {
@@ -31,12 +32,57 @@ Group::Group(View view, Waiter waiter)
       waiter_(std::move(waiter)),
       seat_(std::ranges::lower_bound(view_.members(), view_.channel().rank()) -
             view_.members().begin()),
-      collectives_(view_.channel(collectives_channel),
-                   Sources::of({view_.members().begin(), view_.members().end()})),
-      store_(view_.channel(store_channel), {.cache_bytes = UINT64_MAX, .unpinned_bytes = 0}),
+      collectives_(std::make_shared<Collectives>(
+          view_.channel(collectives_channel),
+          Sources::of({view_.members().begin(), view_.members().end()}))),
+      store_(std::make_shared<Store>(view_.channel(store_channel),
+                                     StoreOptions{.cache_bytes = UINT64_MAX, .unpinned_bytes = 0})),
       sites_(gather_sites()),
       hosts_(sites_) {
   waiter_.watch(view_, view_.channel(collectives_channel));
+}
+
+Group Group::aside() const {
+  Group other = *this;
+  other.collectives_ = nullptr;
+  other.store_ = nullptr;
+  return other;
+}
+
+void Group::reduce_bytes(std::shared_ptr<void> memory, MutableBuffer values, Combiner combiner) {
+  if (!collectives_) return reduce_aside(std::move(memory), values.bytes(), std::move(combiner));
+  combiner.at_once = true;
+  waiter_.await([&](Callback done) {
+    const std::thread::id sleeper = done.sleeper();
+    auto then = [memory, done = std::move(done)](Completion end) mutable { done(std::move(end)); };
+    collectives_->allreduce_bytes(values, std::move(combiner),
+                                  detail::Waking(sleeper, std::move(then)));
+  });
+}
+
+/// Up a binomial tree, in the order of the seats, and down again.
+void Group::reduce_aside(std::shared_ptr<void> memory, std::span<std::byte> values,
+                         Combiner combiner) {
+  const auto both = std::make_shared<std::pair<std::shared_ptr<void>, FreshMemory>>(
+      std::move(memory), fresh_memory(values.size()));
+  const std::span<std::byte> higher = both->second.bytes;
+  Posts posts(*this, both);
+  Seat reach = 1;
+  std::vector<Rank> children;
+  for (; (seat_ & reach) == 0 && reach < view_.members().size(); reach *= 2) {
+    if (seat_ + reach >= view_.members().size()) continue;
+    posts.receive(children.emplace_back(rank_at(seat_ + reach)), Posts::reduce_tag, higher);
+    posts.await();
+    combiner.combine(values.data(), higher.data(), values.size() / combiner.element_bytes);
+  }
+  if (seat_ > 0) {
+    posts.send(rank_at(seat_ - reach), Posts::reduce_tag, values);
+    posts.await();
+    posts.receive(rank_at(seat_ - reach), Posts::reduce_tag, values);
+    posts.await();
+  }
+  for (const Rank child : children) posts.send(child, Posts::reduce_tag, values);
+  posts.await();
 }
 
 std::vector<Site> Group::gather_sites() {

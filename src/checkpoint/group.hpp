@@ -22,6 +22,10 @@ class Group {
 
   Group(View view, Waiter waiter);
 
+  /// The same members, for a second thread whose steps keep an order of their own. No drain or exit
+  /// waits for those, and a member that leaves fails them without ending the view.
+  [[nodiscard]] Group aside() const;
+
   [[nodiscard]] const View& view() const { return view_; }
   [[nodiscard]] Seat seat() const { return seat_; }
   [[nodiscard]] Rank rank_at(Seat seat) const { return view_.members()[seat]; }
@@ -29,20 +33,13 @@ class Group {
   [[nodiscard]] bool leads() const { return seat_ == 0; }
   [[nodiscard]] const std::vector<Site>& sites() const { return sites_; }
   [[nodiscard]] const Hosts& hosts() const { return hosts_; }
-  [[nodiscard]] const Store& store() const { return store_; }
+  [[nodiscard]] const Store& store() const { return *store_; }
   [[nodiscard]] const Waiter& waiter() const { return waiter_; }
 
   template <typename T, typename How>
   std::vector<T> reduce(std::vector<T> values, How how) {
     const auto kept = std::make_shared<std::vector<T>>(std::move(values));
-    waiter_.await([&](Callback done) {
-      const std::thread::id sleeper = done.sleeper();
-      Combiner combiner = Combiner::of<T>(how);
-      combiner.at_once = true;
-      auto then = [kept, done = std::move(done)](Completion end) mutable { done(std::move(end)); };
-      collectives_.allreduce_bytes(*kept, std::move(combiner),
-                                   detail::Waking(sleeper, std::move(then)));
-    });
+    reduce_bytes(kept, *kept, Combiner::of<T>(how));
     return std::move(*kept);
   }
   template <typename T>
@@ -59,13 +56,16 @@ class Group {
   void by_leader(const std::function<void()>& step);
 
  private:
+  /// `memory` owns the values.
+  void reduce_bytes(std::shared_ptr<void> memory, MutableBuffer values, Combiner combiner);
+  void reduce_aside(std::shared_ptr<void> memory, std::span<std::byte> values, Combiner combiner);
   std::vector<Site> gather_sites();
 
   View view_;
   Waiter waiter_;
   Seat seat_;
-  Collectives collectives_;
-  Store store_;
+  std::shared_ptr<Collectives> collectives_;  ///< Null in a group that works `aside`.
+  std::shared_ptr<Store> store_;
   std::vector<Site> sites_;
   Hosts hosts_;
 };

@@ -96,7 +96,7 @@ std::string Heir::take(Ask ask, std::span<const std::byte> pieces) {
     const auto piece = wire::load<Piece>(pieces);
     pieces = pieces.subspan(sizeof(Piece));
     if (piece.size > pieces.size()) break;
-    std::uint64_t has = copies_->find(piece.name).size();
+    std::uint64_t has = copies_->size_of(piece.name);
     if (ask == Ask::take) has = copies_->take(piece, pieces.first(piece.size));
     pieces = pieces.subspan(piece.size);
     append(answer, has);

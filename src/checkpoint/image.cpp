@@ -1,7 +1,6 @@
 #include "checkpoint/image.hpp"
 
 #include <isa-l/crc64.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <array>
@@ -32,10 +31,6 @@ struct IndexEntry {
 };
 static_assert(sizeof(Header) == 56 && sizeof(IndexEntry) == 16, "a new layout needs a new version");
 static_assert(sizeof(Header) + sizeof(std::uint64_t) == empty_image_bytes);
-
-constexpr std::size_t aligned(std::size_t offset) {
-  return (offset + alignment - 1) / alignment * alignment;
-}
 
 constexpr std::size_t end_of_index(std::size_t block_count) {
   return sizeof(Header) + block_count * sizeof(IndexEntry);
@@ -79,18 +74,6 @@ void ImageSource::take(std::span<std::byte> piece) {
     piece = piece.subspan(count);
     taken_ += count;
   }
-}
-
-Pinned make_image(const Label& label, PartId part, std::span<const SavedBlock> blocks,
-                  const std::function<void()>& before_piece) {
-  constexpr std::size_t piece_bytes = 1 << 20;
-  ImageSource source(label, part, blocks);
-  return fill_memory(source.left(), [&](std::span<std::byte> image) {
-    while (source.left() > 0) {
-      before_piece();
-      source.take(image.last(source.left()).first(std::min(piece_bytes, source.left())));
-    }
-  });
 }
 
 Label claimed_label(const Pinned& beginning) {
@@ -149,30 +132,9 @@ std::vector<RestoredBlock> read_part(const Pinned& image, const Label& label, Pa
 }
 
 Pinned fill_memory(std::size_t size, const std::function<void(std::span<std::byte>)>& fill) {
-  // Faults on small pages would cost more than filling them does.
-  constexpr std::size_t huge_page_bytes = 2 << 20;
-  struct alignas(alignment) Line {
-    std::array<std::byte, alignment> bytes;
-  };
-  const auto filled = [&](void* data, std::shared_ptr<const void> owner) {
-    const std::span bytes(static_cast<std::byte*>(data), size);
-    fill(bytes);
-    return Pinned(bytes, std::move(owner));
-  };
-  if (size < 2 * huge_page_bytes) {
-    const auto lines = std::make_shared<std::vector<Line>>(size / alignment + 1);
-    return filled(lines->data(), lines);
-  }
-  std::size_t space = size + huge_page_bytes;
-  void* start = mmap(nullptr, space, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (start == MAP_FAILED) throw std::bad_alloc();
-  const std::shared_ptr<void> mapping(start, [space](void* whole) { munmap(whole, space); });
-  auto* const data = static_cast<std::byte*>(std::align(huge_page_bytes, size, start, space));
-  // The header takes a part of a round size just past a huge page, so the tail gets small ones.
-  std::byte* const tail = data + size / huge_page_bytes * huge_page_bytes;
-  madvise(mapping.get(), tail - static_cast<std::byte*>(mapping.get()), MADV_HUGEPAGE);
-  madvise(tail, data + space - tail, MADV_NOHUGEPAGE);
-  return filled(data, mapping);
+  FreshMemory memory = fresh_memory(size);
+  fill(memory.bytes);
+  return {memory.bytes, std::move(memory.owner)};
 }
 
 }  // namespace landfall::checkpoint

@@ -7,11 +7,12 @@
 #include <string_view>
 #include <vector>
 
+#include "checkpoint/slab.hpp"
 #include "landfall/checkpoints.hpp"
 #include "wire/layout.hpp"
 
-/// An image is one part of one checkpoint as a run of bytes, which is the same in memory and in a
-/// file. docs/design/checkpoints.md gives the format.
+/// An image is one part of one checkpoint as a run of bytes, as a file has it.
+/// docs/design/checkpoints.md gives the format.
 namespace landfall::checkpoint {
 
 /// Names a checkpoint.
@@ -33,8 +34,6 @@ struct Contents {
 
 /// Of an image with no blocks.
 inline constexpr std::size_t empty_image_bytes = 64;
-/// Of an image in memory, and of each block in it.
-inline constexpr std::size_t image_alignment = 64;
 
 /// Gives the image of `blocks`, piece by piece. It reads each block once, under a guard, since the
 /// file behind one may be truncated at any moment.
@@ -58,11 +57,6 @@ class ImageSource {
   std::size_t taken_ = 0;
   std::uint64_t checksum_ = 0;
 };
-
-/// `before_piece` may throw, to give up.
-Pinned make_image(
-    const Label& label, PartId part, std::span<const SavedBlock> blocks,
-    const std::function<void()>& before_piece = [] {});
 
 /// What the first `empty_image_bytes` of an image say, unchecked. All zeros if it is none.
 Label claimed_label(const Pinned& beginning);

@@ -16,8 +16,9 @@ struct Header {
 }  // namespace
 
 std::optional<Label> label_in(std::string_view note) {
-  if (!note.starts_with(saved_note) || note.size() != saved_note.size() + sizeof(Label))
-    return std::nullopt;
+  static_assert(saved_note.size() == two_levels_note.size());
+  const bool is_a_save = note.starts_with(saved_note) || note.starts_with(two_levels_note);
+  if (!is_a_save || note.size() < saved_note.size() + sizeof(Label)) return std::nullopt;
   return wire::load<Label>(std::as_bytes(std::span(note.substr(saved_note.size()))));
 }
 

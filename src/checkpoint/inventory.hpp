@@ -11,6 +11,8 @@ namespace landfall::checkpoint {
 
 /// The note of a save's commit is this and the label.
 inline constexpr std::string_view saved_note = "LFCKPT1 saved ";
+/// With both levels it is this, the label and the run's `Standing` in the folder.
+inline constexpr std::string_view two_levels_note = "LFCKPT3 saved ";
 /// Empty if the note is of any other commit.
 std::optional<Label> label_in(std::string_view note);
 

@@ -73,7 +73,6 @@ void Parts::note_saved() {
 
 Plan Parts::plan(Group& group, const Label& last, std::uint64_t step,
                  std::vector<SavedBlock> blocks) const {
-  std::ranges::stable_sort(blocks, {}, &SavedBlock::part);
   const std::uint64_t own_count = blocks.empty() ? 0 : std::uint64_t{blocks.back().part} + 1;
   const auto merge = [](Label lower, const Label& higher) {
     lower.parts = std::max(lower.parts, higher.parts);
@@ -88,30 +87,29 @@ Plan Parts::plan(Group& group, const Label& last, std::uint64_t step,
          label.parts - 1);
   }
 
-  // The last two count the members that have another step, and the null buffers.
-  std::vector<std::uint32_t> saves(label.parts + 2);
-  for (const SavedBlock& block : blocks) saves[block.part] = 1;
-  saves[label.parts] = step != label.step ? 1 : 0;
-  saves.back() = std::ranges::any_of(blocks, [](const SavedBlock& block) {
-    return block.bytes.bytes().data() == nullptr && !block.bytes.bytes().empty();
-  });
-  const std::vector<std::uint32_t> counts = group.reduce(saves, Reduce::sum);
-  if (counts.back() != 0) fail(ErrorCode::invalid_argument, "a block to save is a null pointer");
-  if (counts[label.parts] != 0) {
+  // A saver adds 1, and its seat in the high half. The last counts those that have another step.
+  const std::uint64_t mark = std::uint64_t{group.seat()} << 32U | 1U;
+  std::vector<std::uint64_t> saves(label.parts + 1);
+  for (const SavedBlock& block : blocks) saves[block.part] = mark;
+  saves.back() = step != label.step ? 1 : 0;
+  const std::vector<std::uint64_t> sums = group.reduce(std::move(saves), Reduce::sum);
+  if (sums.back() != 0) {
     fail(ErrorCode::invalid_argument, "rank {} saves step {}, and other members another",
          group.rank_at(0), label.step);
   }
 
   Plan plan{label, {std::move(blocks)}};
   for (PartId part = 0; part < label.parts; ++part) {
-    if (counts[part] > 1) {
-      fail(ErrorCode::invalid_argument, "{} members save part {}, and only one may", counts[part],
-           part);
+    const auto savers = static_cast<std::uint32_t>(sums[part]);
+    if (savers > 1) {
+      fail(ErrorCode::invalid_argument, "{} members save part {}, and only one may", savers, part);
     }
     // An empty part has an image too, so that a missing one is always a loss.
-    const bool is_empty = counts[part] == 0;
-    if (is_empty ? part % group.view().members().size() == group.seat() : saves[part] != 0)
-      plan.share.parts.push_back(part);
+    const bool is_empty = savers == 0;
+    const auto saver =
+        static_cast<Seat>(is_empty ? part % group.view().members().size() : sums[part] >> 32U);
+    if (saver == group.seat()) plan.share.parts.push_back(part);
+    if (group.hosts().partner_of(saver) == group.seat()) plan.share.checked.push_back(part);
     if (is_empty && std::ranges::binary_search(unrestored_, part)) plan.dropped.push_back(part);
   }
   return plan;

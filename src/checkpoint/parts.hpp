@@ -12,6 +12,7 @@ namespace landfall::checkpoint {
 struct Share {
   std::vector<SavedBlock> blocks{};  ///< Sorted by part.
   std::vector<PartId> parts{};       ///< Those of the blocks, and some that are empty.
+  std::vector<PartId> checked{};     ///< Those of other members whose files this one looks at.
 
   [[nodiscard]] std::span<const SavedBlock> blocks_of(PartId part) const;
 };
@@ -45,6 +46,7 @@ class Parts {
   /// is the same on all.
   [[nodiscard]] bool has_unreadable() const;
   /// Throws `invalid_argument` unless the members' blocks make up one checkpoint.
+  /// They are sorted by part.
   [[nodiscard]] Plan plan(Group& group, const Label& last, std::uint64_t step,
                           std::vector<SavedBlock> blocks) const;
 

@@ -2,16 +2,25 @@
 
 #include <algorithm>
 
+#include "checkpoint/capture.hpp"
 #include "checkpoint/failure.hpp"
 #include "checkpoint/inventory.hpp"
+#include "node/inner_posts.hpp"
 
 namespace landfall::checkpoint {
 namespace {
 
-// A commit's note is `saved_note` and a label, or this and an entry.
+// A commit's note is that of a save, or this and an entry.
 constexpr std::string_view removing_note = "LFCKPT2 removing ";
 /// Says that the work is done, and that the folder has yet to be cleared.
 constexpr std::uint64_t removing_commit = final_commit - 1;
+
+/// What follows `two_levels_note`.
+struct TwoLevels {
+  Label label;
+  Standing standing;
+};
+static_assert(sizeof(TwoLevels) == 64, "a new layout needs a new note");
 
 std::string note_of(std::string_view words, const auto& value) {
   return std::string(words).append(reinterpret_cast<const char*>(&value), sizeof value);
@@ -26,15 +35,39 @@ Value value_in(std::string_view note, std::string_view words) {
   return wire::load<Value>(std::as_bytes(std::span(note.substr(words.size()))));
 }
 
+/// Sorts the blocks by part, and gives each its `bytes`. Returns what is wrong with them.
+Error prepare(std::vector<SavedBlock>& blocks) {
+  std::ranges::stable_sort(blocks, {}, &SavedBlock::part);
+  for (SavedBlock& block : blocks) {
+    const std::span given = block.bytes.bytes();
+    const std::span pinned = block.pinned.as<std::byte>();
+    if (given.empty()) {
+      block.bytes = pinned;
+    } else if (block.pinned && (given.data() != pinned.data() || given.size() != pinned.size())) {
+      return {ErrorCode::invalid_argument,
+              "a block to save has both `bytes` and other `pinned` ones"};
+    }
+    if (block.bytes.bytes().data() == nullptr && !block.bytes.bytes().empty())
+      return {ErrorCode::invalid_argument, "a block to save is a null pointer"};
+  }
+  return {};
+}
+
 }  // namespace
 
 Protocol::Protocol(const Channel& node, const Waiter& waiter, const CheckpointOptions& options,
                    std::uint32_t run)
-    : waiter_(waiter),
-      options_hash_(crc64(std::as_bytes(std::span(options.subject)), options.folder.empty())),
+    : node_(node),
+      waiter_(waiter),
+      options_hash_(crc64(std::as_bytes(std::span(options.subject)),
+                          options.folder.empty() ? 1 : 2 * options.folder_every.count())),
       handover_(Handover::of(node)),
       copies_(handover_->copies()) {
+  const auto every = options.folder_every;
+  if (every.count() < 0 || (every.count() > 0 && options.folder.empty()))
+    fail(ErrorCode::invalid_argument, "`folder_every` needs a `folder`, and cannot be negative");
   if (!options.folder.empty()) folder_.emplace(node, waiter, options, run);
+  if (every.count() > 0) background_.emplace(node, *folder_, every);
 }
 
 Restored Protocol::restore(const View& view, const std::vector<PartId>& parts) {
@@ -62,9 +95,10 @@ Restored Protocol::try_to_restore(const View& view, std::vector<PartId> parts) {
   if (stage_ != Stage::finished && (!group_ || group_->view().number() != view.number())) {
     stage_ = Stage::outside;
     has_served_ = true;
-    if (!folder_) handover_->serve(view);
+    if (background_) background_->stop();
+    if (uses_memory()) handover_->serve(view);
     group_.emplace(view, waiter_);
-    if (!folder_) handover_->enter(*group_);
+    if (uses_memory()) handover_->enter(*group_);
   }
   if (stage_ == Stage::outside) enter(view);
   if (stage_ == Stage::removing) conclude();
@@ -74,16 +108,45 @@ Restored Protocol::try_to_restore(const View& view, std::vector<PartId> parts) {
   std::ranges::sort(parts);
   parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
   std::vector<RestoredBlock> blocks;
-  const Error error =
-      error_of([&] { blocks = folder_ ? locate_and_read(parts) : read_sound_copies(parts); });
-  // Files can be put back, but copies in memory cannot.
-  is_last_lost_ = !folder_ && error.code == ErrorCode::bad_checkpoint;
+  const Error error = error_of([&] { blocks = read_from_either_level(parts); });
   if (is_last_lost_) parts_.note_asked(parts);
   throw_if(error);
   is_last_settled_ = true;
   parts_.note_restored(*group_, last_, parts);
   if (last_.sequence == 0) return {};
-  return {.state = Restored::State::saved, .step = last_.step, .blocks = std::move(blocks)};
+  return {.state = Restored::State::saved,
+          .step = last_.step,
+          .blocks = std::move(blocks),
+          .has_fallen_back = static_cast<bool>(loss_in_memory_)};
+}
+
+std::vector<RestoredBlock> Protocol::read_from_either_level(const std::vector<PartId>& parts) {
+  if (!is_last_in_folder_) {
+    try {
+      return read_sound_copies(parts);
+    } catch (const Exception& error) {
+      if (error.code() != ErrorCode::bad_checkpoint) throw;
+      // Files can be put back, but copies in memory cannot.
+      is_last_lost_ = !folder_;
+      if (is_last_lost_) throw;
+      // The program must not come to mix the parts of two steps, so it begins anew.
+      if (is_last_settled_) fail(ErrorCode::revoked, "{}", error.what());
+      loss_in_memory_ = {error.code(), error.what()};
+      is_last_in_folder_ = true;
+    }
+  }
+  const bool is_news = !is_last_settled_;
+  std::vector<RestoredBlock> blocks = locate_and_read(parts);
+  if (loss_in_memory_ && last_.sequence == 0) {
+    is_last_lost_ = true;
+    fail(ErrorCode::bad_checkpoint, "{}, and none had reached the folder", loss_in_memory_.message);
+  }
+  if (is_news && background_ && last_.sequence > 0) background_->note_restored();
+  if (is_news && loss_in_memory_ && group_->leads()) {
+    detail::log_warning(node_, fmt::format("{}, so the work goes on from step {} in the folder",
+                                           loss_in_memory_.message, last_.step));
+  }
+  return blocks;
 }
 
 void Protocol::enter(const View& view) {
@@ -91,24 +154,34 @@ void Protocol::enter(const View& view) {
   parts_.begin_view();
   last_ = {};
   is_last_settled_ = false;
+  loss_in_memory_ = {};
+  Standing standing;
   const std::optional<Commit>& committed = view.committed();
   const bool is_removing = committed && committed->number == removing_commit;
   const std::uint64_t leaders_hash = group_->leaders(options_hash_);
   group_->together([&] {
     if (leaders_hash != options_hash_) {
       fail(ErrorCode::invalid_argument,
-           "its checkpoints differ from rank {}'s in their subject, or in having a folder",
+           "its checkpoints differ from rank {}'s in their subject, or in having a folder, or in "
+           "its interval",
            group_->rank_at(0));
     }
     if (is_removing) {
       final_base_ = value_in<Entry>(committed->note, removing_note);
+    } else if (committed && background_) {
+      const auto logged = value_in<TwoLevels>(committed->note, two_levels_note);
+      last_ = logged.label;
+      standing = logged.standing;
     } else if (committed) {
       last_ = value_in<Label>(committed->note, saved_note);
     }
   });
+  logged_sequence_ = last_.sequence;
+  is_last_in_folder_ = folder_ && (!background_ || last_.sequence == 0);
+  if (last_.sequence > 0 && background_) folder_->take_up(*group_, standing);
+  if (last_.sequence > 0 && is_last_in_folder_) folder_->note_saved(last_);
+  if (!is_last_in_folder_) parts_.note_found(last_);
   stage_ = is_removing ? Stage::removing : Stage::open;
-  if (folder_ && last_.sequence > 0) folder_->note_saved(last_);
-  if (!folder_) parts_.note_found(last_);
   copies_->keep_only(last_);
 }
 
@@ -143,30 +216,36 @@ std::vector<RestoredBlock> Protocol::read_sound_copies(const std::vector<PartId>
   } catch (const Exception& error) {
     if (error.code() != ErrorCode::bad_checkpoint) throw;
   }
-  group_->together([&] { copies_->drop_damaged(last_); });
+  group_->together([&] { copies_->drop_damaged(last_, [this] { waiter_.require_view(); }); });
   return read(parts);
 }
 
 std::vector<RestoredBlock> Protocol::read(const std::vector<PartId>& parts) {
   if (last_.sequence == 0) return {};
-  if (!folder_)
-    copies_->spread(*group_, last_, parts, [this] { handover_->pass_on_if_leaving(last_); });
+  const auto check = [this] { waiter_.require_view(); };
+  if (!is_last_in_folder_) {
+    group_->together([&] { copies_->unpack(last_, check); });
+    pairs_ = spread(*group_, *copies_, {.label = last_, .wanted = parts, .last_step = [this] {
+                                          handover_->pass_on_if_leaving(last_);
+                                        }});
+  }
   std::vector<RestoredBlock> blocks;
   group_->together([&] {
     if (const auto beyond = std::ranges::lower_bound(parts, last_.parts); beyond != parts.end()) {
       fail(ErrorCode::invalid_argument, "there is no part {} in a checkpoint of {}", *beyond,
            last_.parts);
     }
-    if (folder_) {
+    if (is_last_in_folder_) {
       blocks = folder_->read(last_, parts);
       return;
     }
-    for (const PartId part : parts) {
-      waiter_.require_view();
-      const std::string source = fmt::format("the copy of part {}", part);
-      std::ranges::move(read_part(copies_->find({last_.nonce, part}), last_, part, source),
-                        std::back_inserter(blocks));
-    }
+    KeptParts kept = copies_->parts_of(last_);
+    std::erase_if(kept,
+                  [&](const auto& each) { return !std::ranges::binary_search(parts, each.first); });
+    if (const auto damaged = damaged_among(places_in(kept), check); !damaged.empty())
+      fail(ErrorCode::bad_checkpoint, "the copy of part {} is damaged", damaged.front());
+    for (const PartId part : parts)
+      std::ranges::move(kept.at(part)->restored_as(part), std::back_inserter(blocks));
   });
   return blocks;
 }
@@ -175,9 +254,9 @@ std::vector<RestoredBlock> Protocol::read(const std::vector<PartId>& parts) {
 void Protocol::require_empty(std::vector<PartId> dropped) {
   if (dropped.empty() || is_last_lost_) return;
   group_->together([&] {
-    if (!folder_) {
+    if (!is_last_in_folder_) {
       std::erase_if(dropped, [this](PartId part) {
-        return copies_->find({last_.nonce, part}).size() <= empty_image_bytes;
+        return copies_->size_of({last_.nonce, part}) <= KeptPart({}).packed_size();
       });
     } else {
       dropped = group_->leads() ? folder_->with_blocks(last_, dropped) : std::vector<PartId>();
@@ -190,19 +269,14 @@ void Protocol::require_empty(std::vector<PartId> dropped) {
   });
 }
 
-void Protocol::save(std::uint64_t step, std::vector<SavedBlock> blocks) {
+void Protocol::save(Save save) {
   require_restored();
   if (stage_ != Stage::open)
     fail(ErrorCode::invalid_argument, "`save` must come after `restore` and before `finish`");
   Error error = error_of([&] {
     // Until it is known which of the two counts, neither may be dropped to make room for a third.
     repeat_failed_commit();
-    Plan plan = parts_.plan(*group_, last_, step, std::move(blocks));
-    // Only now is it sure that no member has committed a save which failed here.
-    copies_->keep_only(last_);
-    require_empty(std::move(plan.dropped));
-    parts_.note_planned(*group_, plan);
-    folder_ ? save_in_folder(std::move(plan)) : save_in_memory(plan);
+    uses_memory() ? save_in_memory(save) : save_in_folder(save);
   });
   // The program need not wait for the cause to pass, since its next save makes up for this one.
   if (error.code == ErrorCode::try_again || error.code == ErrorCode::no_keeper)
@@ -210,28 +284,93 @@ void Protocol::save(std::uint64_t step, std::vector<SavedBlock> blocks) {
   throw_if(error);
 }
 
-void Protocol::save_in_folder(Plan plan) {
+Plan Protocol::agree_on_plan(Save& save) {
+  Label last = last_;
+  last.sequence = std::max(last.sequence, logged_sequence_);
+  Plan plan = parts_.plan(*group_, last, save.step, std::move(save.blocks));
+  // Only now is it sure that no member has committed a save which failed here.
+  copies_->keep_only(last_);
+  require_empty(std::move(plan.dropped));
+  return plan;
+}
+
+void Protocol::save_in_folder(Save& save) {
+  const Error fault = prepare(save.blocks);
+  Plan plan = agree_on_plan(save);
+  group_->together([&] { throw_if(fault); });
+  parts_.note_planned(*group_, plan);
   is_last_settled_ = false;
-  adopt(folder_->write(*group_, plan.label, std::move(plan.share)));
+  // The disk's thread may be left behind, and must not keep the program's pins then.
+  std::vector<Pinned> pins;
+  for (SavedBlock& block : plan.share.blocks) {
+    if (block.pinned) pins.push_back(std::move(block.pinned));
+  }
+  adopt(folder_->write(*group_, plan.label, std::move(plan.share), save.release));
   throw_if(commit({last_.sequence, note_of(saved_note, last_)}));
   folder_->remove_previous(*group_);
 }
 
-void Protocol::save_in_memory(const Plan& plan) {
+void Protocol::save_in_memory(Save& save) {
+  // The copy comes before the members meet, so that none holds its blocks for a slower one.
+  KeptParts kept;
+  Error fault = prepare(save.blocks);
+  if (save.to_folder && !folder_)
+    fault = {ErrorCode::invalid_argument, "a save `to_folder` needs the option `folder`"};
+  if (!fault) {
+    fault = error_of([&] {
+      kept = capture(save.blocks, copies_->parts_of(last_), [this] { waiter_.require_view(); });
+    });
+  }
+  save.release();
+
+  Plan plan = agree_on_plan(save);
+  plan.share.blocks = {};
+  Background::Status status;
+  if (background_)
+    status = group_->reduce(std::vector{background_->status()}, &Background::Status::merge).front();
+  const bool leader_waits = background_ && group_->leaders(save.to_folder ? 1 : 0) != 0;
   group_->together([&] {
+    throw_if(fault);
+    if (save.to_folder != leader_waits)
+      fail(ErrorCode::invalid_argument, "its save differs from rank {}'s in `to_folder`",
+           group_->rank_at(0));
     for (const PartId part : plan.share.parts) {
-      copies_->add({plan.label.nonce, part},
-                   make_image(plan.label, part, plan.share.blocks_of(part),
-                              [this] { waiter_.require_view(); }));
+      if (!kept.contains(part)) kept[part] = std::make_shared<KeptPart>(std::vector<BlockEntry>());
     }
   });
-  copies_->spread(*group_, plan.label, {}, [&] {
-    if (handover_->pass_on_if_leaving(plan.label)) return;
+  parts_.note_planned(*group_, plan);
+  keep_on_two_hosts(plan.label, kept);
+  written_ = {plan.label, background_
+                              ? note_of(two_levels_note, TwoLevels{plan.label, status.standing})
+                              : note_of(saved_note, plan.label)};
+  commit_written();
+  if (!background_) return;
+
+  // A run that has lost its folder must hear of it, so its saves wait for the folder's answer.
+  const bool waits = save.to_folder || status.is_refused;
+  if (!waits && (status.is_busy || status.is_early)) return;
+  background_->stop();
+  background_->start(*group_, plan, std::move(kept));
+  if (!waits) return;
+  const Error outcome = background_->await();
+  // A member that returns may leave, which would fail the last step of the others' writers.
+  if (!outcome || is_agreed(outcome.code)) group_->together([] {});
+  throw_if(outcome);
+}
+
+void Protocol::keep_on_two_hosts(const Label& label, const KeptParts& kept) try {
+  copies_->add(label, kept);
+  const auto pass_on = [&] {
+    if (handover_->pass_on_if_leaving(label)) return;
     fail(ErrorCode::try_again,
          "it is leaving, and those that stay have no room for its copies or are out of reach");
-  });
-  written_ = plan.label;
-  commit_written();
+  };
+  pairs_ = spread(*group_, *copies_, {.label = label, .last = last_, .last_step = pass_on});
+} catch (const Exception& error) {
+  // No member commits after this, and the next save's copy needs the room.
+  if (is_agreed(error.code())) copies_->keep_only(last_);
+  if (error.code() != ErrorCode::bad_checkpoint) throw;
+  fail(ErrorCode::try_again, "{}, as when a pinned block changes", error.what());
 }
 
 void Protocol::repeat_failed_commit() {
@@ -241,14 +380,18 @@ void Protocol::repeat_failed_commit() {
 }
 
 void Protocol::commit_written() {
-  throw_if(commit({written_->sequence, note_of(saved_note, *written_)}));
-  adopt(*std::exchange(written_, std::nullopt));
+  const Written written = written_.value();
+  throw_if(commit({written.label.sequence, written.note}));
+  written_.reset();
+  adopt(written.label);
   copies_->keep_only(last_);
 }
 
 void Protocol::adopt(const Label& saved) {
   last_ = saved;
   is_last_settled_ = true;
+  is_last_in_folder_ = !uses_memory();
+  loss_in_memory_ = {};
   is_last_lost_ = false;
   restore_failure_ = {};
   parts_.note_saved();
@@ -260,6 +403,7 @@ void Protocol::finish() {
   if (stage_ == Stage::outside)
     fail(ErrorCode::invalid_argument, "`finish` must come after `restore`");
   group_->together([] {});  // Until a member has called, its results may not be safe.
+  if (background_) background_->stop();
   if (stage_ == Stage::open) {
     if (folder_) folder_->require_no_successor(*group_);
     if (!written_) require_empty(parts_.unrestored());

@@ -3,11 +3,13 @@
 #include <optional>
 #include <vector>
 
+#include "checkpoint/background.hpp"
 #include "checkpoint/copies.hpp"
 #include "checkpoint/group.hpp"
 #include "checkpoint/handover.hpp"
 #include "checkpoint/parts.hpp"
 #include "checkpoint/shared_folder.hpp"
+#include "checkpoint/spreading.hpp"
 
 namespace landfall::checkpoint {
 
@@ -24,30 +26,54 @@ class Protocol {
     if (has_served_) handover_->finish();
   }
 
+  struct Save {
+    std::uint64_t step = 0;
+    std::vector<SavedBlock> blocks{};
+    bool to_folder = false;
+    /// Is called once the blocks' `bytes` are needed no more, unless the save fails first.
+    std::function<void()> release{};
+  };
+
   Restored restore(const View& view, const std::vector<PartId>& parts);
-  void save(std::uint64_t step, std::vector<SavedBlock> blocks);
+  void save(Save save);
   void finish();
 
   /// Whether the members' memory holds a checkpoint that may still be needed.
   [[nodiscard]] bool relies_on_copies() const {
-    return !folder_ && stage_ != Stage::finished && (last_.sequence > 0 || written_);
+    return stage_ != Stage::finished && ((!is_last_in_folder_ && last_.sequence > 0) || written_);
   }
-  [[nodiscard]] const Copies& copies() const { return *copies_; }
+  [[nodiscard]] const Pairs& pairs() const { return pairs_; }
+  /// Whether the last `restore` has proved a loss that nothing could repair.
+  [[nodiscard]] bool is_last_lost() const { return is_last_lost_; }
+  /// Any thread may call it.
+  [[nodiscard]] std::optional<std::uint64_t> step_in_folder() const {
+    return folder_ ? folder_->step() : std::nullopt;
+  }
 
  private:
   /// From `closing` on all members have called `finish`, and from `removing` on the log says so.
   enum class Stage : std::uint8_t { outside, open, closing, removing, finished };
 
+  /// A whole checkpoint in memory, and the note of its commit.
+  struct Written {
+    Label label;
+    std::string note;
+  };
+
+  [[nodiscard]] bool uses_memory() const { return !folder_ || background_; }
   Restored try_to_restore(const View& view, std::vector<PartId> parts);
   void require_restored() const;
   void enter(const View& view);
+  std::vector<RestoredBlock> read_from_either_level(const std::vector<PartId>& parts);
   void locate();
   std::vector<RestoredBlock> locate_and_read(const std::vector<PartId>& parts);
   std::vector<RestoredBlock> read_sound_copies(const std::vector<PartId>& parts);
   std::vector<RestoredBlock> read(const std::vector<PartId>& parts);
   void require_empty(std::vector<PartId> dropped);
-  void save_in_folder(Plan plan);
-  void save_in_memory(const Plan& plan);
+  Plan agree_on_plan(Save& save);
+  void save_in_folder(Save& save);
+  void save_in_memory(Save& save);
+  void keep_on_two_hosts(const Label& label, const KeptParts& kept);
   void commit_written();
   void repeat_failed_commit();
   void adopt(const Label& saved);
@@ -55,6 +81,7 @@ class Protocol {
   Error commit(const Commit& commit);
   void commit_patiently(const Commit& commit);
 
+  Channel node_;
   Waiter waiter_;
   std::uint64_t options_hash_;
   std::optional<SharedFolder> folder_;
@@ -62,17 +89,23 @@ class Protocol {
   const std::shared_ptr<Copies> copies_;
   std::optional<Group> group_;
   Parts parts_;
+  Pairs pairs_;  ///< As the last save or restore in memory has left them.
   bool has_served_ = false;
   Stage stage_ = Stage::outside;
   Label last_{};  ///< The checkpoint that counts. Its sequence is 0 if there is none.
+  bool is_last_in_folder_ = false;
+  /// Why this view's checkpoint comes from the folder, though the log names one in memory.
+  Error loss_in_memory_{};
+  std::uint64_t logged_sequence_ = 0;  ///< The next save's must be higher, even after that.
   /// Whether `restore` gives `last_` without a look at the folder, as several calls in a row must.
   bool is_last_settled_ = false;
   /// Whether `restore` has proved that it is lost from memory, so that the program may start again.
   bool is_last_lost_ = false;
   Error restore_failure_{};  ///< Of the last `restore`.
-  /// A whole checkpoint in memory whose commit has not been seen to succeed, though it may have.
-  std::optional<Label> written_;
-  Entry final_base_{};  ///< The folder's base when the work ended.
+  /// Its commit has not been seen to succeed, though it may have.
+  std::optional<Written> written_;
+  Entry final_base_{};                    ///< The folder's base when the work ended.
+  std::optional<Background> background_;  ///< Only with both levels.
 };
 
 }  // namespace landfall::checkpoint

@@ -69,8 +69,32 @@ void SharedFolder::note_saved(const Label& label) {
   known_ = std::max(known_, Entry::of(label));
 }
 
+void SharedFolder::take_up(Group& group, const Standing& logged) {
+  agree_on_subject(group);
+  const Standing all =
+      group.reduce(std::vector{Standing::merge(standing(), logged)}, &Standing::merge).front();
+  start_ = all.start;
+  base_ = all.base;
+  known_ = std::max(known_, base_);
+  has_saved_ = all.has_saved != 0;
+  has_tried_to_save_ = true;
+}
+
+void SharedFolder::note_whole(const Label& label) {
+  const std::scoped_lock lock(step_mutex_);
+  if (label.sequence > 0) step_ = label.step;
+}
+
+std::optional<std::uint64_t> SharedFolder::step() const {
+  const std::scoped_lock lock(step_mutex_);
+  return step_;
+}
+
 Survey SharedFolder::survey() {
-  return on_disk([](const Folder& folder, Errand& errand) { return folder.survey(errand); });
+  Survey found =
+      on_disk([](const Folder& folder, Errand& errand) { return folder.survey(errand); });
+  most_parts_ = std::max(most_parts_, found.label.parts);
+  return found;
 }
 
 Survey SharedFolder::survey_on_all(Group& group) {
@@ -196,6 +220,7 @@ Label SharedFolder::locate(Group& group) {
       on_disk([](const Folder& folder, Errand&) { error_of([&] { folder.flush(); }); });
   });
   known_ = base_ = found.newest;
+  note_whole(found.label);
   // A mount that all hosts lack looks the same.
   if (base_.number == 0 && !std::exchange(has_told_of_fresh_start_, true) && group.leads()) {
     detail::log_warning(node_, fmt::format("{} holds no checkpoint, so the work starts from its "
@@ -290,7 +315,7 @@ std::uint64_t SharedFolder::claim(Group& group, const Label& label) {
          "all hosts must share {}, but this one does not see what rank {} has put there",
          path_.string(), group.rank_at(0));
   });
-  group.by_leader([&] {
+  by_leader_with_help(group, [&] {
     if (!found.drafts.empty()) {
       remove_drafts(found, Flush::no);
       found = survey_as_owner(group);  // One of them may have been published first.
@@ -306,20 +331,32 @@ std::uint64_t SharedFolder::claim(Group& group, const Label& label) {
   return group.reduce(std::vector{highest}, Reduce::max).front();
 }
 
-Label SharedFolder::write(Group& group, Label label, Share share) {
+Label SharedFolder::write(Group& group, Label label, Share share,
+                          const std::function<void()>& after_reading,
+                          std::shared_ptr<const std::atomic<bool>> is_called_off) {
+  most_parts_ = std::max(most_parts_, label.parts);
+  const std::vector<PartId> checked = std::move(share.checked);
   has_tried_to_save_ = true;
   interrupted_ = label.nonce;
   try {
     label.sequence = claim(group, label) + 1;
     group.together([&] {
-      if (share.parts.empty() && !group.leads()) return;
+      if (share.parts.empty() && !group.leads()) return after_reading();
       const Origin origin{static_cast<std::uint32_t>(run_ + group.view().number()), history_};
-      on_disk([label, origin, share = std::move(share), seals = group.leads()](const Folder& folder,
-                                                                               Errand& errand) {
+      on_disk([label, origin, is_called_off, share = std::move(share), seals = group.leads()](
+                  const Folder& folder, Errand& errand) {
+        errand.heed(is_called_off);
         for (const PartId part : share.parts)
           folder.write(label, part, share.blocks_of(part), errand);
         if (seals) folder.write_seal(label, origin, errand);
         folder.flush_draft(label);
+      });
+      after_reading();
+    });
+    group.together([&] {
+      if (checked.empty()) return;
+      on_disk([label, checked](const Folder& folder, Errand& errand) {
+        folder.require_written(label, checked, errand);
       });
     });
     group.by_leader([&] {
@@ -335,12 +372,13 @@ Label SharedFolder::write(Group& group, Label label, Share share) {
   interrupted_ = 0;
   base_ = Entry::of(label);
   note_saved(label);
+  note_whole(label);
   return label;
 }
 
 /// If the draft was taken away, that is the cause of whatever has failed.
 void SharedFolder::give_up(Group& group, const Label& label) {
-  group.by_leader([&] {
+  by_leader_with_help(group, [&] {
     if (draft_ != Entry::draft_of(label)) return;
     const bool was_taken = on_disk([label](const Folder& folder, Errand&) {
       return !folder.has(Entry::draft_of(label)) && !folder.has(Entry::of(label));
@@ -355,7 +393,7 @@ void SharedFolder::give_up(Group& group, const Label& label) {
 }
 
 void SharedFolder::remove_previous(Group& group) {
-  group.by_leader([&] {
+  by_leader_with_help(group, [&] {
     try_to_remove(previous_);
     const Error error = error_of([&] { remove_starts(previous_starts_, Flush::no); });
     is_agreed(error.code) ? warn_of_leftover(error) : throw_if(error);
@@ -377,7 +415,7 @@ void SharedFolder::remove_all(Group& group, const Entry& base) {
   Survey found;
   group.by_leader([&] { found = survey_as_owner(group, true); });
   group.together([] {});  // As in `claim`.
-  group.by_leader([&] {
+  by_leader_with_help(group, [&] {
     if (is_next_jobs(found)) return;
     remove_drafts(found, Flush::yes);
     found = survey_as_owner(group, true);
@@ -402,23 +440,63 @@ void SharedFolder::remove_all(Group& group, const Entry& base) {
   });
 }
 
-void SharedFolder::remove(const std::vector<Entry>& entries, Flush flush) {
-  if (entries.empty()) return;
-  warn_of_leftover(on_disk([entries, flush](const Folder& folder, Errand&) {
-    std::vector<Entry> withdrawn;
-    Error kept;
-    for (const Entry& entry : entries) {
-      if (Error error = error_of([&] { withdrawn.push_back(folder.withdraw(entry)); }))
-        kept = std::move(error);
-    }
-    if (flush == Flush::yes && !withdrawn.empty()) folder.flush();
+void SharedFolder::by_leader_with_help(Group& group, const std::function<void()>& step) {
+  std::vector<Entry> withdrawn;
+  const Error outcome = group.agree_on([&] {
+    if (!group.leads()) return;
+    to_erase_.emplace();
+    const Error error = error_of(step);
+    withdrawn = *std::exchange(to_erase_, std::nullopt);
+    throw_if(error);
+  });
+  const auto [count, parts] = group.leaders(std::array{withdrawn.size(), most_parts_});
+  if (count > 0) {
+    withdrawn.resize(count);
+    withdrawn = group.reduce(std::move(withdrawn), [](Entry leaders, Entry) { return leaders; });
+    std::vector<PartId> own;
+    for (PartId part = group.seat(); part < parts; part += group.view().members().size())
+      own.push_back(part);
+    // Whatever is left, for any reason, is the leader's to delete or to warn of.
+    group.agree_on([&] {
+      on_disk([withdrawn, own](const Folder& folder, Errand& errand) {
+        folder.refresh();
+        for (const Entry& entry : withdrawn) folder.thin_out(entry, own, errand);
+      });
+    });
+    group.agree_on([&] {
+      if (group.leads()) erase(withdrawn);
+    });
+  }
+  throw_if(outcome);
+}
+
+void SharedFolder::erase(const std::vector<Entry>& withdrawn) {
+  warn_of_leftover(on_disk([withdrawn](const Folder& folder, Errand&) {
     Error left;
     for (const Entry& entry : withdrawn) {
       if (Error error = error_of([&] { folder.erase(entry); })) left = std::move(error);
     }
-    throw_if(kept);
     return left;
   }));
+}
+
+void SharedFolder::remove(const std::vector<Entry>& entries, Flush flush) {
+  if (entries.empty()) return;
+  const auto [withdrawn, kept] = on_disk([entries, flush](const Folder& folder, Errand&) {
+    std::pair<std::vector<Entry>, Error> result;
+    for (const Entry& entry : entries) {
+      if (Error error = error_of([&] { result.first.push_back(folder.withdraw(entry)); }))
+        result.second = std::move(error);
+    }
+    if (flush == Flush::yes && !result.first.empty()) folder.flush();
+    return result;
+  });
+  if (to_erase_) {
+    to_erase_->insert(to_erase_->end(), withdrawn.begin(), withdrawn.end());
+  } else {
+    erase(withdrawn);
+  }
+  throw_if(kept);
 }
 
 /// This run's own goes last, since it tells a later view that the others are not the next job's.

@@ -10,6 +10,19 @@
 
 namespace landfall::checkpoint {
 
+/// What a run knows of its place in the folder. With both levels it passes from view to view in the
+/// job's log, so that a recovery from memory needs no file server.
+struct Standing {
+  Start start = 0;
+  Entry base{};  ///< The checkpoint that the run last found or wrote.
+  std::uint64_t has_saved = 0;
+
+  static Standing merge(const Standing& one, const Standing& other) {
+    return {std::max(one.start, other.start), std::max(one.base, other.base),
+            std::max(one.has_saved, other.has_saved)};
+  }
+};
+
 /// What the members of one run do to their folder together. All call these in the same order, and
 /// all get the same error. docs/design/checkpoints.md gives the reasons for each step.
 class SharedFolder {
@@ -22,7 +35,14 @@ class SharedFolder {
   /// start.
   Label locate(Group& group);
 
-  // One member may call these four by itself.
+  /// In place of `locate`, for a run that has saved in memory. It touches no file.
+  void take_up(Group& group, const Standing& logged);
+
+  /// Of the last checkpoint that was found or written. Any thread may call it at any time.
+  [[nodiscard]] std::optional<std::uint64_t> step() const;
+
+  // One member may call these by itself.
+  [[nodiscard]] Standing standing() const { return {start_, base_, has_saved_ ? 1U : 0U}; }
   /// The checkpoint that this run last found or wrote, or else the number 0 and its start.
   [[nodiscard]] Entry base() const { return base_.number > 0 ? base_ : Entry{0, start_}; }
   /// This run has saved that checkpoint, so it takes no older one, and no other run's.
@@ -31,7 +51,10 @@ class SharedFolder {
   std::vector<PartId> with_blocks(const Label& label, const std::vector<PartId>& parts);
 
   /// Makes the checkpoint the folder's newest. The result has its final sequence number.
-  Label write(Group& group, Label label, Share share);
+  /// `after_reading` runs once this member needs its blocks no more, and may throw to fail the
+  /// save. So does setting `is_called_off`, while some member has bytes left to write.
+  Label write(Group& group, Label label, Share share, const std::function<void()>& after_reading,
+              std::shared_ptr<const std::atomic<bool>> is_called_off = nullptr);
   /// Removes the checkpoint or start whose place the last `write` has taken.
   void remove_previous(Group& group);
 
@@ -47,6 +70,7 @@ class SharedFolder {
   template <typename Work>
   auto on_disk(Work work);
 
+  void note_whole(const Label& label);
   void agree_on_subject(Group& group);
   void withdraw_interrupted(Group& group);
   Survey survey();
@@ -68,6 +92,10 @@ class SharedFolder {
   /// Shuts out all other saves that are under way, and returns the highest number in use.
   std::uint64_t claim(Group& group, const Label& label);
   void give_up(Group& group, const Label& label);
+  /// As `Group::by_leader`. What the step removes is only withdrawn, and then all members delete
+  /// its files together.
+  void by_leader_with_help(Group& group, const std::function<void()>& step);
+  void erase(const std::vector<Entry>& withdrawn);
   /// Throws if one of them keeps its name.
   void remove(const std::vector<Entry>& entries, Flush flush);
   void remove_starts(const std::vector<Start>& starts, Flush flush);
@@ -89,6 +117,10 @@ class SharedFolder {
   std::vector<Entry> previous_;  ///< What the leader left standing before it wrote.
   std::vector<Start> previous_starts_;
   std::uint64_t interrupted_ = 0;  ///< The nonce of a save that has begun and not succeeded.
+  std::optional<std::vector<Entry>> to_erase_;  ///< Set during a step of `by_leader_with_help`.
+  std::uint64_t most_parts_ = 0;                ///< Of any checkpoint that this process has seen.
+  mutable std::mutex step_mutex_;
+  std::optional<std::uint64_t> step_;
   bool has_tried_to_save_ = false;
   bool has_saved_ = false;
   bool has_flushed_parents_ = false;

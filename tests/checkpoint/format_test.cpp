@@ -37,8 +37,10 @@ class Format : public testing::Test {
     }
   }
   [[nodiscard]] Bytes image() const {
-    const Pinned made = make_image(label, 1, blocks_);
-    return {made.begin(), made.end()};
+    ImageSource source(label, 1, blocks_);
+    Bytes made(source.left());
+    source.take(made);
+    return made;
   }
   void write_draft(const Label& name) {
     folder_.make_draft(name);

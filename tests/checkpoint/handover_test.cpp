@@ -71,7 +71,9 @@ TEST(Copies, AnImageFromTwoLeaversTakesRoomOnce) {
   EXPECT_EQ(copies.take({{1, 1}, 100, 0}, std::span(bytes).first(60)), 60);
   EXPECT_EQ(copies.take({{1, 1}, 100, 0}, std::span(bytes).first(30)), 60);
   EXPECT_EQ(copies.take({{1, 1}, 100, 30}, std::span(bytes).subspan(30)), 100);
-  EXPECT_TRUE(std::ranges::equal(copies.find({1, 1}), bytes));
+  std::string whole;
+  copies.images().at({1, 1}).append_to(whole, 0, copies.size_of({1, 1}));
+  EXPECT_TRUE(std::ranges::equal(std::as_bytes(std::span(whole)), bytes));
 }
 
 TEST_F(Leaving, NoWorkerIsNeeded) {

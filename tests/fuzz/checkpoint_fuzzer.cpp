@@ -21,7 +21,10 @@ void read(const std::string& bytes) {
   blocks.reserve(contents.blocks.size());
   for (const RestoredBlock& block : contents.blocks)
     blocks.push_back({block.part, block.key, block.bytes});
-  if (make_image(contents.label, contents.part, blocks).size() != image.size()) std::abort();
+  checkpoint::ImageSource source(contents.label, contents.part, blocks);
+  if (source.left() != image.size()) std::abort();
+  std::vector<std::byte> made(source.left());
+  source.take(made);
 }
 
 }  // namespace

@@ -72,6 +72,15 @@ Channel View::channel(unsigned index) const {
 
 Collectives& View::collectives() const { return state_->collectives; }
 
+void View::on_end(Callback callback) const {
+  if (!callback) return;
+  // A subscription involves no peer, so it lasts just as long as its channel. Collectives leave the
+  // tags that start with these bits free.
+  const Tag tag = Tag{0b101} << 61U | state_->end_watchers++;
+  detail::subscribe(ViewChannel(state_->core, state_->number, channel_count), {tag, tag}, {},
+                    [](const Message&) {}, std::move(callback), {});
+}
+
 const std::optional<Commit>& View::committed() const { return state_->committed; }
 
 void View::commit(Commit commit, Callback callback) const {

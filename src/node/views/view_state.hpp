@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "landfall/view.hpp"
 #include "membership/job.hpp"
 
@@ -15,6 +17,7 @@ struct ViewState {
   std::vector<Rank> members;
   std::optional<Commit> committed;
   Collectives collectives;
+  std::atomic<Tag> end_watchers = 0;
 };
 
 }  // namespace landfall::detail
