@@ -3,7 +3,7 @@
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 
-foreach(program lsqr traffic)
+foreach(program lsqr saves traffic)
   file(GLOB sources CONFIGURE_DEPENDS ${program}/*.cpp)
   add_executable(bench_${program} ${sources})
   target_include_directories(bench_${program} PRIVATE . ../../tools)

@@ -54,6 +54,7 @@ struct ReplayArguments : GraphArguments {
   launch::Paths paths;
   std::optional<double> checkpoint_seconds;
   std::string checkpoint_dir;
+  std::optional<double> folder_seconds;
   /// Set for the ranks that `replay` starts: where they leave their progress and their report.
   fs::path outbox;
 
@@ -184,6 +185,8 @@ replay::ResumeOptions resume_options(ReplayArguments arguments, const Options& j
   arguments.simulate = false;
   replay::ResumeOptions options{
       .folder = arguments.checkpoint_dir,
+      .folder_interval = std::chrono::ceil<std::chrono::milliseconds>(
+          std::chrono::duration<double>(arguments.folder_seconds.value_or(0))),
       .time_for_keeper = job.join_timeout,
       .load_part = [=](Rank part) { return load_part(arguments, part, ranks_on_host); },
       .on_news = [](const std::string& line) { std::cerr << "replay: " + line + '\n'; }};
@@ -281,6 +284,7 @@ launch::Command rank_command(const ReplayArguments& arguments, Rank ranks, Threa
   add("queue", arguments.queue);
   if (arguments.checkpoint_seconds) add("checkpoint-every", *arguments.checkpoint_seconds);
   if (!arguments.checkpoint_dir.empty()) add("checkpoint-dir", arguments.checkpoint_dir);
+  if (arguments.folder_seconds) add("folder-every", *arguments.folder_seconds);
   if (arguments.pin) add("pin", *arguments.pin);
   if (!arguments.trace.empty()) add("trace", (outbox / "trace").string());
   if (!arguments.breakdown.empty()) add("breakdown", fs::absolute(arguments.breakdown).string());
@@ -363,6 +367,12 @@ void add_replay_command(CLI::App& app) {
       ->check(CLI::Range(0.0, 1e9).description(""));
   command.add_option("--checkpoint-dir", arguments->checkpoint_dir,
                      "Keep checkpoints in this shared folder, and resume from it");
+  command
+      .add_option(
+          "--folder-every", arguments->folder_seconds,
+          "Keep checkpoints in memory too, and write one to the folder every so many seconds")
+      ->check(CLI::Range(0.001, 1e9).description(""))
+      ->needs("--checkpoint-dir");
   command.add_option("--reserved-cores", arguments->reserved_cores,
                      "Cores of each rank that only its progress threads use");
   launch::add_short_slice_option(command, arguments->short_slice);

@@ -13,8 +13,7 @@ namespace {
 constexpr Tag never_sent = std::numeric_limits<Tag>::max();
 constexpr std::chrono::milliseconds revocation_head_start{250};
 
-}  // namespace
-
+/// Lets a rank that has nothing else pending hear of a revocation.
 void on_revocation(const Channel& channel, std::function<void(const Error&)> handler) {
   channel.subscribe(
       never_sent, {}, [](const Message&) {},
@@ -22,6 +21,8 @@ void on_revocation(const Channel& channel, std::function<void(const Error&)> han
         if (ended.error.code == ErrorCode::revoked) handler(ended.error);
       });
 }
+
+}  // namespace
 
 void LandfallMessenger::on_failure(std::function<void(const Error&)> handler) {
   on_revocation(node_, handler);

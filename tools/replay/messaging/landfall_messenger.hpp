@@ -5,9 +5,6 @@
 
 namespace landfall::replay {
 
-/// Lets a rank that has nothing else pending hear of a revocation.
-void on_revocation(const Channel& channel, std::function<void(const Error&)> handler);
-
 class LandfallMessenger final : public Messenger {
  public:
   /// Joins the job.

@@ -10,7 +10,7 @@ namespace landfall::replay {
 class ViewMessenger final : public Messenger {
  public:
   ViewMessenger(LandfallMessenger& node, const View& view)
-      : node_(node), channel_(view.channel(0)), store_channel_(view.channel(1)) {}
+      : node_(node), view_(view), channel_(view.channel(0)), store_channel_(view.channel(1)) {}
 
   [[nodiscard]] Rank rank() const override { return node_.rank(); }
   [[nodiscard]] Rank size() const override { return node_.size(); }
@@ -25,7 +25,10 @@ class ViewMessenger final : public Messenger {
   }
 
   void on_failure(std::function<void(const Error&)> handler) override {
-    on_revocation(channel_, std::move(handler));
+    // Even tasks that fill all workers are cut short.
+    view_.on_end(AtOnce([handler = std::move(handler)](const Completion& ended) {
+      if (ended.error.code == ErrorCode::revoked) handler(ended.error);
+    }));
   }
   void abort(std::string_view reason) override { node_.abort(reason); }
   [[nodiscard]] const Channel* store_channel() override { return &store_channel_; }
@@ -33,6 +36,7 @@ class ViewMessenger final : public Messenger {
 
  private:
   LandfallMessenger& node_;
+  View view_;
   Channel channel_;
   Channel store_channel_;
 };

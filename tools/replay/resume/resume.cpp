@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "landfall/block_on.hpp"
+#include "landfall/recovery.hpp"
 #include "replay/messaging/view_messenger.hpp"
 #include "replay/resume/saver.hpp"
 
@@ -40,7 +41,8 @@ class Resumer {
         options_(std::move(options)),
         resume_(resume),
         own_(parts_.emplace(own.rank, std::move(own)).first->second),
-        checkpoints_(messenger.node(), {resume.folder, subject_of(own_.totals)}) {
+        checkpoints_(messenger.node(),
+                     {resume.folder, subject_of(own_.totals), resume.folder_interval}) {
     // A cap would reorder the sends that `remainder_of` has put in order.
     options_.window.bulk_sends = Window::unlimited;
     if (!options_.on_progress) return;
@@ -51,23 +53,15 @@ class Resumer {
   }
 
   void run() {
-    std::optional<Exception> failure;
-    do {
-      const View view = next_view();
-      settle();
-      turn_ = std::make_unique<Turn>(*this, view);
-      if (failure) tell(fmt::format("interrupted: {}", failure->what()));
-      failure.reset();
-      try {
-        work();
-      } catch (const std::exception& error) {
-        failure = turn_->attempt.fail(error);
-        if (failure->code() == ErrorCode::replaced) give_up(*failure);
-        // A wrong block or a bad folder would only come again after a restart.
-        if (!calls_for_next_view(failure->code())) messenger_.node().abort(1, failure->what());
-        scheduler_.wait_until_idle();  // No worker posts any more.
-      }
-    } while (failure);
+    const auto tell_of_outage = [this](const Error& error) {
+      if (error.code == ErrorCode::no_keeper) tell(fmt::format("waiting: {}", error.message));
+    };
+    try {
+      run_in_views(messenger_.node(), [this](const View& view) { take_turn(view); },
+                   {resume_.time_for_keeper, tell_of_outage});
+    } catch (const Exception& failure) {
+      give_up(failure);
+    }
     if (trace_failure_) std::rethrow_exception(trace_failure_);
   }
 
@@ -88,18 +82,21 @@ class Resumer {
     Saver saver;
   };
 
-  View next_view() {
-    const Clock::time_point end = Clock::now() + resume_.time_for_keeper;
-    for (;;) {
-      const Clock::time_point asked_at = Clock::now();
-      const auto [error, view] =
-          block_on<NextView>([&](auto then) { messenger_.node().next_view(std::move(then)); });
-      if (!error) return view;
-      // A job that has no keeper at all is told so at once.
-      const bool has_none = !turn_ && Clock::now() - asked_at < std::chrono::seconds(1);
-      if (error.code != ErrorCode::no_keeper || has_none || Clock::now() >= end)
-        give_up({error.code, error.message});
-      tell(fmt::format("waiting: {}", error.message));
+  void take_turn(const View& view) {
+    settle();
+    turn_ = std::make_unique<Turn>(*this, view);
+    if (!interruption_.empty()) tell(fmt::format("interrupted: {}", interruption_));
+    try {
+      work();
+    } catch (const std::exception& error) {
+      const Exception failure = turn_->attempt.fail(error);
+      interruption_ = failure.what();
+      if (failure.code() != ErrorCode::replaced) {
+        // A wrong block or a bad folder would only come again after a restart.
+        if (!calls_for_next_view(failure.code())) messenger_.node().abort(1, failure.what());
+        scheduler_.wait_until_idle();  // No worker posts any more.
+      }
+      throw Exception(failure);
     }
   }
 
@@ -183,14 +180,19 @@ class Resumer {
 
   /// Also sets the turn's remainder. Empty if the work is finished.
   std::optional<Resumption> restore(Layout& layout) {
-    const auto read = [this](const std::vector<PartId>& images) {
+    bool may_start_again = false;
+    bool has_fallen_back = false;
+    const auto read = [&](const std::vector<PartId>& images) {
       Restored restored;
       const Error error = insist([&] {
         restored = block_on<Restored>(
             [&](auto then) { checkpoints_.restore(turn_->view, images, std::move(then)); });
         return restored.error;
       });
+      may_start_again = restored.may_start_again;
       if (error) throw Exception(error.code, error.message);
+      if (restored.has_fallen_back && !std::exchange(has_fallen_back, true))
+        tell("the checkpoint in memory is lost, so the folder's is used");
       return restored;
     };
     try {
@@ -199,8 +201,7 @@ class Resumer {
       turn_->rest = remainder_of(layout, own_.rank, saved.cut());
       return Resumption{saved.cut(), saved.blocks_for(turn_->rest), saved.digest()};
     } catch (const Exception& error) {
-      // Only copies that are proved lost from memory cannot come back.
-      if (error.code() != ErrorCode::bad_checkpoint || !resume_.folder.empty()) throw;
+      if (!may_start_again) throw;
       tell(fmt::format("starting again: {}", error.what()));
     }
     turn_->rest = remainder_of(layout, own_.rank, 0);
@@ -248,6 +249,7 @@ class Resumer {
   Checkpoints checkpoints_;
   std::vector<std::uint64_t> work_us_;  ///< Of each part, or 0.
   History history_;
+  std::string interruption_;  ///< Of the last turn.
   std::exception_ptr trace_failure_;
   std::unique_ptr<Turn> turn_;
 };

@@ -16,6 +16,8 @@ struct ResumeOptions {
   /// From the end of one checkpoint to the start of the next.
   std::chrono::duration<double> interval{60};
   std::string folder{};  ///< Empty: checkpoints are kept in other hosts' memory.
+  /// Above zero they are kept there too, and go on to the folder this often.
+  std::chrono::milliseconds folder_interval{};
   /// How long a run that has begun waits for a keeper that is being restarted.
   std::chrono::milliseconds time_for_keeper{};
   /// Gives a part that this rank takes over.

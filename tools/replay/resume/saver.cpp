@@ -13,9 +13,8 @@ void Saver::run(const Remainder& rest, const Images& images, std::uint64_t diges
     attempt_.wait_until([&] { return runner.with_cuts(std::mem_fn(&Cuts::has_reached_next)); });
     const Cuts::Offer offer = runner.with_cuts(std::mem_fn(&Cuts::offer));
     votes_ = {offer.furthest, offer.can_save, Clock::now() - last_save < interval};
-    await([this](Callback done) {
-      view_.collectives().allreduce(votes_, Reduce::min, std::move(done));
-    });
+    view_.collectives().allreduce(votes_, Reduce::min, expect(error_));
+    await();
 
     const Position cut = votes_[furthest];
     if (votes_[can_save] != 0 && votes_[is_early] == 0) {
@@ -33,26 +32,35 @@ void Saver::run(const Remainder& rest, const Images& images, std::uint64_t diges
       advance_to(cut, rest, crossings);
       for (const BlockIndex block : crossing_) {
         blocks.push_back({images.of_part.at(rest.origins[block]), rest.part.blocks[block].position,
-                          runner.bytes_of(block)});
+                          runner.bytes_of(block), runner.pin(block)});
       }
-      on_save(cut, await([&](Callback done) {
-                checkpoints_.save(cut, std::move(blocks), std::move(done));
-              }));
+      on_save(cut, save(cut, std::move(blocks)));
       last_save = Clock::now();
+    } else {
+      runner.pass_cut(cut);
     }
-    runner.pass_cut(cut);
   }
 }
 
-/// Throws any error but `save_skipped`, which costs only that checkpoint.
-Error Saver::await(const std::function<void(Callback)>& post) {
-  is_waiting_ = true;
-  post([this, &scheduler = scheduler_](Completion done) {
-    error_ = std::move(done.error);
-    is_waiting_ = false;
+Error Saver::save(Position cut, std::vector<SavedBlock> blocks) {
+  checkpoints_.save(cut, std::move(blocks), expect(error_), {.released = expect(release_error_)});
+  attempt_.wait_until([this] { return awaited_ < 2; });
+  attempt_.runner().pass_cut(cut);
+  return await();
+}
+
+Callback Saver::expect(Error& outcome) {
+  ++awaited_;
+  return [this, &outcome, &scheduler = scheduler_](Completion done) {
+    outcome = std::move(done.error);
+    --awaited_;
     scheduler.alert();
-  });
-  attempt_.wait_until([this] { return !is_waiting_; });
+  };
+}
+
+/// Throws any error but `save_skipped`, which costs only that checkpoint.
+Error Saver::await() {
+  attempt_.wait_until([this] { return awaited_ == 0; });
   if (error_ && error_.code != ErrorCode::save_skipped)
     throw Exception(error_.code, error_.message);
   return error_;

@@ -29,13 +29,16 @@ class Saver {
            std::chrono::duration<double> interval,
            const std::function<void(Position, const Error&)>& on_save);
   /// After a failure, neither this nor the attempt may go while it is true.
-  [[nodiscard]] bool is_waiting() const { return is_waiting_; }
+  [[nodiscard]] bool is_waiting() const { return awaited_ > 0; }
 
  private:
   /// Merged by taking the least of each.
   enum Vote : std::uint8_t { furthest, can_save, is_early, vote_count };
 
-  Error await(const std::function<void(Callback)>& post);
+  /// Passes the cut as soon as the blocks are free.
+  Error save(Position cut, std::vector<SavedBlock> blocks);
+  Callback expect(Error& outcome);
+  Error await();
   void advance_to(Position cut, const Remainder& rest, const std::vector<Crossing>& crossings);
 
   Checkpoints& checkpoints_;
@@ -51,7 +54,8 @@ class Saver {
   std::array<std::uint32_t, vote_count> votes_{};
   std::array<std::uint64_t, 2> digests_{};  ///< For this rank's first image, and for any others.
   Error error_;
-  std::atomic<bool> is_waiting_{false};
+  Error release_error_;
+  std::atomic<unsigned> awaited_{0};  ///< Callbacks that have yet to run.
 };
 
 }  // namespace landfall::replay

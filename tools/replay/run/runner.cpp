@@ -99,10 +99,11 @@ Runner::Runner(const Part& part, const Window& window, Messenger& messenger, Sch
       relayed_share_(messenger.store_channel() != nullptr ? relayed_share_of(part, window) : 0),
       dataflow_(part, window, relayed_share_),
       tally_{.digest = resumption_.digest},
-      pool_(resumption_.warms_memory
-                ? std::min(window.memory_bytes - relayed_share_,
-                           bytes_to_warm(part, window, messenger.store_channel() != nullptr))
-                : 0),
+      pool_(std::make_shared<BlockPool>(
+          resumption_.warms_memory
+              ? std::min(window.memory_bytes - relayed_share_,
+                         bytes_to_warm(part, window, messenger.store_channel() != nullptr))
+              : 0)),
       memory_(part.blocks.size()),
       checked_(part.blocks.size()) {
   if (resumption_.cut_spacing != 0)
@@ -117,6 +118,13 @@ Runner::Runner(const Part& part, const Window& window, Messenger& messenger, Sch
                              .warm_bytes = resumption_.warms_memory ? relayed_share_ : 0};
   relays_.emplace(messenger, Store(*channel, options));
   pins_.resize(part.blocks.size());
+}
+
+Runner::~Runner() {
+  while (!lent_.empty()) release(lent_.begin()->first);
+  memory_.clear();
+  // A checkpoint may keep a few of its blocks until the next one.
+  if (pool_.use_count() > 1) detail::keep_no_free_pages(*pool_);
 }
 
 void Runner::post_receives(const JobClock& clock) {
@@ -329,12 +337,24 @@ void Runner::post_receive(BlockIndex incoming) {
 
 void Runner::allocate(BlockIndex block) {
   if (is_pinned(block)) return;
-  memory_[block] = pool_.allocate(std::max(part_.blocks[block].bytes, least_block_bytes));
+  memory_[block] = pool_->allocate(std::max(part_.blocks[block].bytes, least_block_bytes));
 }
 
 void Runner::release(BlockIndex block) {
   if (is_pinned(block)) pins_[block] = {};
+  if (const auto lent = lent_.empty() ? lent_.end() : lent_.find(block); lent != lent_.end()) {
+    lent->second->memory = std::move(memory_[block]);
+    lent_.erase(lent);
+  }
   memory_[block] = {};
+}
+
+Pinned Runner::pin(BlockIndex block) {
+  if (is_pinned(block)) return {};
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<Lent>& lent = lent_[block];
+  if (!lent) lent = std::make_shared<Lent>(Lent{pool_});
+  return {memory_[block], lent};
 }
 
 std::span<const std::byte> Runner::bytes_of(BlockIndex block) const {

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "landfall/block_pool.hpp"
@@ -52,6 +53,9 @@ class Runner final : private TaskSource {
   Runner(const Part& part, const Window& window, Messenger& messenger, Scheduler& scheduler,
          Failure& failure, Resumption resumption);
 
+  Runner(const Runner&) = delete;
+  ~Runner();
+
   void record_spans() { spans_.resize(part_.blocks.size()); }
   void post_receives(const JobClock& clock);
   void start() { scheduler_.add_tasks(*this, first_ready_tasks_); }
@@ -72,11 +76,19 @@ class Runner final : private TaskSource {
   /// Of a block that is in use, or that a cut keeps.
   [[nodiscard]] std::span<const std::byte> bytes_of(BlockIndex block) const;
 
+  /// Keeps the same bytes for a checkpoint, even after this runner. Empty if they are the store's.
+  [[nodiscard]] Pinned pin(BlockIndex block);
+
   // Once finished:
   [[nodiscard]] Tally tally();
   [[nodiscard]] const std::vector<Span>& spans() const { return spans_; }
 
  private:
+  struct Lent {
+    std::shared_ptr<BlockPool> pool;
+    Block memory{};
+  };
+
   void run_most_urgent(unsigned worker) override;
   BlockIndex take_task();
   void run_task(BlockIndex task, unsigned worker);
@@ -119,7 +131,10 @@ class Runner final : private TaskSource {
   Dataflow dataflow_;
   std::optional<Cuts> cuts_;
   Tally tally_;
-  BlockPool pool_;  ///< Used under `mutex_`, so that no worker ever sleeps on the pool's own lock.
+  /// Workers use it under `mutex_`, so that they seldom sleep on the pool's own lock.
+  std::shared_ptr<BlockPool> pool_;
+  /// Where each block that has been pinned goes once the run has done with it.
+  std::unordered_map<BlockIndex, std::shared_ptr<Lent>> lent_;
 
   // Each entry is handed from thread to thread by the dataflow, and needs no lock.
   std::vector<Block> memory_;
