@@ -2,6 +2,7 @@
 
 #include "launch/local_job.hpp"
 #include "tests/support/inbox.hpp"
+#include "tests/support/temporary_folder.hpp"
 
 namespace landfall::test {
 namespace {
@@ -32,6 +33,15 @@ TEST_P(CProgram, Passes) {
 
 TEST(CProgramFault, RestoresACheckpointOnFewerRanks) {
   launch::LocalJob job(playing("checkpoints"));
+  job.start_keeper({});
+  for (Rank rank = 0; rank < size; ++rank) expect_to_pass(job, rank);
+}
+
+TEST(CProgramFault, RunsInViewsWithCheckpointsAtBothLevels) {
+  const TemporaryFolder folder;
+  launch::JobSpec spec = playing("two_levels");
+  spec.environment = {{"SAVES", folder.path() / "saves"}};
+  launch::LocalJob job(spec);
   job.start_keeper({});
   for (Rank rank = 0; rank < size; ++rank) expect_to_pass(job, rank);
 }

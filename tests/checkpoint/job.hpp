@@ -111,9 +111,10 @@ class Job {
     return errors;
   }
 
-  std::vector<Error> save(std::uint64_t step) {
-    auto errors = errors_of(
-        [&](Rank rank, auto done) { members.at(rank).save(step, blocks_of(rank, step), done); });
+  std::vector<Error> save(std::uint64_t step, bool to_folder = false) {
+    auto errors = errors_of([&](Rank rank, auto done) {
+      members.at(rank).save(step, blocks_of(rank, step), done, {.to_folder = to_folder});
+    });
     for (Bytes& block : memory_) std::ranges::fill(block, std::byte{});
     return errors;
   }
@@ -131,6 +132,8 @@ class Job {
          })) {
       errors.push_back(restored.error);
       found.emplace(state = restored.state, step = restored.step);
+      has_fallen_back = restored.has_fallen_back;
+      may_start_again = restored.may_start_again;
       const bool has_blocks = restored.ok() && state == Restored::State::saved;
       EXPECT_EQ(restored.blocks.size(), has_blocks ? 3 * parts_of(rank).size() : 0);
       for (std::size_t i = 0; i < restored.blocks.size(); ++i) {
@@ -158,6 +161,8 @@ class Job {
   // From the last restore.
   Restored::State state{};
   std::uint64_t step = 0;
+  bool has_fallen_back = false;
+  bool may_start_again = false;
 
  private:
   std::function<CheckpointOptions(Rank)> options_;

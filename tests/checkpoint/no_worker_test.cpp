@@ -64,6 +64,11 @@ TEST(WithNoWorker, CheckpointsInAFolder) {
   run_with_busy_workers({folder.path() / "saves", "a test"});
 }
 
+TEST(WithNoWorker, CheckpointsAtBothLevels) {
+  const TemporaryFolder folder;
+  run_with_busy_workers({folder.path() / "saves", "a test", std::chrono::milliseconds(1)});
+}
+
 TEST(WithNoWorker, ASaveGetsAsFarAsItsCallback) {
   Job job(3, CheckpointOptions{}, [](Options& own) { own.log_level = LogLevel::error; });
   job.start_and_save(1);

@@ -10,6 +10,7 @@
 #include "launch/local_job.hpp"
 #include "tests/support/inbox.hpp"
 #include "tests/support/temporary_folder.hpp"
+#include "tests/support/transfer.hpp"
 
 namespace landfall::replay {
 namespace {
@@ -143,6 +144,21 @@ TEST_F(Resuming, StartsAgainIfBothCopiesOfAPartAreLost) {
   kill({1, 4});
   EXPECT_EQ(expect_the_digest({0, 2, 3, 5})["resumed_tasks"], 0);
   EXPECT_THAT(news(), HasSubstr("is lost, with both ranks that kept part 1"));
+}
+
+TEST_F(Resuming, GoesBackToTheFolderIfBothCopiesOfAPartAreLost) {
+  generate_seismic();
+  start(6, {"--checkpoint-dir", path("kept"), "--folder-every=3600"});
+  await("saved");
+  ASSERT_TRUE(test::eventually([&] {
+    return std::ranges::any_of(fs::directory_iterator(path("kept")), [](const fs::path& entry) {
+      return entry.filename().string().starts_with("checkpoint-1-");
+    });
+  }));
+  kill({1, 4});
+  EXPECT_GT(expect_the_digest({0, 2, 3, 5})["resumed_tasks"], 0);
+  EXPECT_THAT(news(), HasSubstr("is lost, so the folder's is used"));
+  EXPECT_TRUE(fs::is_empty(path("kept")));
 }
 
 TEST_F(Resuming, ANewJobOnFewerRanksGoesOnFromTheFolder) {

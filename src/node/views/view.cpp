@@ -4,6 +4,7 @@
 
 #include "landfall/node.hpp"
 #include "node/core.hpp"
+#include "node/exit_turn.hpp"
 #include "node/inner_posts.hpp"
 #include "node/views/view_state.hpp"
 #include "protocol/base/view_channels.hpp"
@@ -74,11 +75,19 @@ Collectives& View::collectives() const { return state_->collectives; }
 
 void View::on_end(Callback callback) const {
   if (!callback) return;
-  // A subscription involves no peer, so it lasts just as long as its channel. Collectives leave the
-  // tags that start with these bits free.
-  const Tag tag = Tag{0b101} << 61U | state_->end_watchers++;
-  detail::subscribe(ViewChannel(state_->core, state_->number, channel_count), {tag, tag}, {},
-                    [](const Message&) {}, std::move(callback), {});
+  const ViewChannel watched(state_->core, state_->number, channel_count);
+  auto tell = [watched, callback = std::move(callback)](Completion end) mutable {
+    const std::thread::id sleeper = callback.sleeper();
+    auto call = [callback = std::move(callback), end = std::move(end)]() mutable {
+      detail::with_one_exit(
+          [&] { callback({.error = std::move(end.error), .ready_at = end.ready_at}); });
+    };
+    detail::push(watched, *Job::from(detail::Waking(sleeper, std::move(call))));
+  };
+  // Only the end of its channel fails a receive from this very rank. Collectives leave the tags
+  // that start with these bits free.
+  detail::receive(watched, watched.rank(), Tag{0b101} << 61U, {}, std::move(tell),
+                  {.label = "view"}, {.is_guard = true, .is_inner = true});
 }
 
 const std::optional<Commit>& View::committed() const { return state_->committed; }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-
 #include "landfall/view.hpp"
 #include "membership/job.hpp"
 
@@ -17,7 +15,6 @@ struct ViewState {
   std::vector<Rank> members;
   std::optional<Commit> committed;
   Collectives collectives;
-  std::atomic<Tag> end_watchers = 0;
 };
 
 }  // namespace landfall::detail

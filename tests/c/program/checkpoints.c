@@ -1,3 +1,4 @@
+#include <stdlib.h>
 #include <string.h>
 
 #include "support.h"
@@ -86,5 +87,81 @@ void checkpoints(void) {
   }
   landfall_view_free(view);
   landfall_checkpoints_free(saved);
+  leave(&player);
+}
+
+typedef struct Solver {
+  landfall_checkpoints* saved;
+  landfall_part part;
+  int setbacks;
+  sem_t released;
+  sem_t unpinned;
+  Outcome done;
+  Outcome ended;
+} Solver;
+
+static void note_release(void* solver, const landfall_completion* done) {
+  OK(done->code);
+  give(&((Solver*)solver)->released);
+}
+static void note_save(void* solver, const landfall_completion* done) {
+  record(&((Solver*)solver)->done, done);
+}
+static void note_setback(void* solver, const landfall_completion* done) {
+  CHECK(done->code == landfall_revoked);
+  ++((Solver*)solver)->setbacks;
+}
+
+/// It saves a plain block and a pinned one in the first view, and finds them in the second.
+static landfall_code solve(void* context, const landfall_view* view) {
+  static const char constants[8192] = "constants";
+  Solver* solver = context;
+  Found found;
+  expect(&found.outcome);
+  OK(landfall_checkpoints_restore(solver->saved, view, &solver->part, 1, keep_blocks, &found));
+  OK(await(&found.outcome));
+  if (found.restored.state == landfall_restored_saved) {
+    CHECK(found.restored.count == 2 && !found.restored.has_fallen_back);
+    CHECK(strcmp(found.blocks[0].bytes.data, "field") == 0);
+    CHECK(memcmp(found.blocks[1].bytes.data, constants, sizeof constants) == 0);
+    for (int i = 0; i < 2; ++i) landfall_unpin(&found.blocks[i].bytes);
+    CHECK(sem_trywait(&solver->unpinned) != 0);
+    OK(landfall_checkpoints_finish(solver->saved, INTO(solver->done)));
+    return await(&solver->done);
+  }
+
+  char field[] = "field";
+  const landfall_saved_block blocks[] = {{solver->part, 0, field, sizeof field},
+                                         {solver->part, 1, NULL, 0}};
+  landfall_pinned pins[2] = {{0}};
+  OK(landfall_pin(constants, sizeof constants, give, &solver->unpinned, &pins[1]));
+  const landfall_save_options options = {sizeof options, note_release, pins, true};
+  expect(&solver->done);
+  OK(landfall_checkpoints_save_with(solver->saved, 5, blocks, 2, note_save, solver, &options));
+  landfall_unpin(&pins[1]);
+  take(&solver->released);
+  field[0] = 'y';
+  OK(await(&solver->done));
+  uint64_t step = 0;
+  CHECK(landfall_checkpoints_step_in_folder(solver->saved, &step) && step == 5);
+
+  OK(landfall_view_on_end(view, true, INTO(solver->ended)));
+  OK(landfall_barrier(landfall_view_collectives(view), INTO(solver->done)));
+  await(&solver->done);  // A faster member may end the view meanwhile.
+  return solver->part == 0 ? landfall_revoked : await(&solver->ended);
+}
+
+void two_levels(void) {
+  Player player = join(NULL, NULL);
+  Solver solver = {.part = player.rank};
+  CHECK(sem_init(&solver.released, 0, 0) == 0 && sem_init(&solver.unpinned, 0, 0) == 0);
+  const landfall_checkpoint_options options = {sizeof options, getenv("SAVES"), "tiles", 60000};
+  OK(landfall_checkpoints_create(player.channel, &options, &solver.saved));
+  CHECK(landfall_run_in_views(player.node, NULL, NULL, NULL) == landfall_invalid_argument);
+  const landfall_recovery_options recovery = {sizeof recovery, 0, note_setback};
+  OK(landfall_run_in_views(player.node, solve, &solver, &recovery));
+  CHECK(solver.setbacks == 1);
+  take(&solver.unpinned);
+  landfall_checkpoints_free(solver.saved);
   leave(&player);
 }

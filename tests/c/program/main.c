@@ -63,11 +63,12 @@ int main(int argc, char** argv) {
   const struct {
     const char* name;
     void (*play)(void);
-  } scenarios[] = {
-      SCENARIO(transfers), SCENARIO(copies),      SCENARIO(subscriptions), SCENARIO(offers),
-      SCENARIO(at_once),   SCENARIO(endings),     SCENARIO(collectives),   SCENARIO(own_queue),
-      SCENARIO(exchange),  SCENARIO(diagnostics), SCENARIO(misuse),        SCENARIO(crash),
-      SCENARIO(stop),      SCENARIO(store),       SCENARIO(checkpoints),   SCENARIO(views)};
+  } scenarios[] = {SCENARIO(transfers),   SCENARIO(copies),    SCENARIO(subscriptions),
+                   SCENARIO(offers),      SCENARIO(at_once),   SCENARIO(endings),
+                   SCENARIO(collectives), SCENARIO(own_queue), SCENARIO(exchange),
+                   SCENARIO(diagnostics), SCENARIO(misuse),    SCENARIO(crash),
+                   SCENARIO(stop),        SCENARIO(store),     SCENARIO(checkpoints),
+                   SCENARIO(views),       SCENARIO(two_levels)};
   CHECK(argc == 2);
   for (size_t i = 0; i < sizeof scenarios / sizeof *scenarios; ++i) {
     if (strcmp(argv[1], scenarios[i].name) != 0) continue;

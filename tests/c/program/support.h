@@ -49,6 +49,7 @@ void endings(void);
 void collectives(void);
 void store(void);
 void checkpoints(void);
+void two_levels(void);
 void views(void);
 void own_queue(void);
 void exchange(void);

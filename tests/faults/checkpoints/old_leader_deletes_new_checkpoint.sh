@@ -7,7 +7,7 @@ build saver
 build_disk_fault
 mkdir -m 700 job shared && touch hold.5
 export LANDFALL_PEER_TIMEOUT=2
-fault 0 stop clean 21
+fault 0 stop clean 28
 landfall keeper job >keeper.log 2>&1 &
 expect keeper.log LANDFALL_KEEPER
 for rank in 0 1 2; do
