@@ -2,6 +2,7 @@
 //
 //   landfall run -n 16 --link 1gbit -- bench_store popular --mib 64
 //   landfall run -n 2 -- bench_store small
+//   landfall run -n 2 -- bench_store many --mib 32
 //   landfall run -n 2 -- bench_store memory --mib 256
 
 #include "landfall/store.hpp"
@@ -121,6 +122,50 @@ void time_small_gets(const Node& node, ThreadPool& pool) {
   meet(node);
 }
 
+/// Rank 1 asks at once for all blocks of an array: by gets, and by a request and a reply for each.
+void time_many_gets(const Node& node, std::size_t bytes, std::size_t size, unsigned rounds) {
+  const Store store(node.channel(1), {.cache_bytes = bytes, .warm_bytes = bytes});
+  const Channel by_hand = node.channel(size);
+  const BlockKey count = bytes / size;
+  Bytes array(bytes);
+  const auto block = [&](BlockKey key) {
+    return std::span(array).subspan(key % count * size, size);
+  };
+  const OperationId answering = by_hand.subscribe(count, {}, [&](const Message& request) {
+    by_hand.send(1, request.header(), block(request.header()), {});
+  });
+  const auto time = [&](auto ask) {
+    meet(node);
+    const auto start = Clock::now();
+    std::latch arrived(static_cast<std::ptrdiff_t>(node.rank() * count));
+    for (BlockKey key = 0; key < node.rank() * count; ++key) ask(key, arrived);
+    arrived.wait();
+    return largest(node, seconds_since(start));
+  };
+  for (BlockKey first = 0; first <= rounds * count; first += count) {
+    for (BlockKey key = first; node.rank() == 0 && key < first + count; ++key) {
+      common::fill_pattern(block(key), key);
+      store.publish(key, block(key), {});
+    }
+    const double gets = time([&](BlockKey key, std::latch& arrived) {
+      store.get(0, first + key, [&arrived](const Completion& done, const Pinned& got) {
+        if (!got || done.tag % 64 == 0) check(got, done.tag);  // Checking all would take longer.
+        arrived.count_down();
+      });
+    });
+    const double requests = time([&](BlockKey key, std::latch& arrived) {
+      by_hand.receive(0, key, block(key), [&arrived](const Completion&) { arrived.count_down(); });
+      by_hand.send(0, count, {}, {}, {.header = static_cast<std::uint32_t>(key)});
+    });
+    for (BlockKey key = first; key < first + count; ++key) store.withdraw(key);
+    if (node.rank() != 0 || first == 0) continue;
+    fmt::print("{} of {} KiB: gets {:.1f} ms, requests and replies {:.1f} ms, ratio {:.2f}\n",
+               count, size >> 10U, 1e3 * gets, 1e3 * requests, gets / requests);
+  }
+  by_hand.cancel(answering);
+  meet(node);
+}
+
 /// Rank 1 asks at once for blocks of mixed sizes that add up to ten times its cache.
 void measure_memory(const Node& node, std::size_t cache_bytes) {
   const auto peak_bytes = [] {
@@ -161,17 +206,23 @@ int main(int argc, char** argv) try {
   std::size_t mib = 64;
   unsigned rounds = 3;
   CLI::App app("Times the store against plain sends, and measures its memory");
-  app.add_option("what", what)->required()->check(CLI::IsMember({"popular", "small", "memory"}));
+  app.add_option("what", what)
+      ->required()
+      ->check(CLI::IsMember({"popular", "small", "many", "memory"}));
   app.add_option("--mib", mib, "The size of the tile, or of the cache")->check(CLI::PositiveNumber);
   app.add_option("--rounds", rounds);
   CLI11_PARSE(app, argc, argv);
 
   landfall::ThreadPool pool;
   const auto node = landfall::Node::join(landfall::Options::from_environment(), pool);
-  if (node.size() < 2 || (what == "small" && node.size() > 2))
-    throw std::runtime_error("small needs 2 ranks, and the others at least 2");
+  if (node.size() < 2 || ((what == "small" || what == "many") && node.size() > 2))
+    throw std::runtime_error("small and many need 2 ranks, and the others at least 2");
   if (what == "popular") landfall::bench::time_popular_tile(node, mib << 20U, rounds);
   if (what == "small") landfall::bench::time_small_gets(node, pool);
+  if (what == "many") {
+    for (const std::size_t kib : {4, 8, 64})
+      landfall::bench::time_many_gets(node, mib << 20U, kib << 10U, rounds);
+  }
   if (what == "memory") landfall::bench::measure_memory(node, mib << 20U);
 } catch (const std::exception& failure) {
   fmt::print(stderr, "{}\n", failure.what());

@@ -61,6 +61,14 @@ class ControlLoop final : public protocol::EngineHost {
   void post(Command& command);
   /// Like a receive, it may be left until something else wakes the loop.
   void post_for_next_turn(Function<void(protocol::Engine&)> command);
+  /// It waits behind none of the program's posts.
+  void post_notice(Command& command) {
+    if (!mailbox_.post_notice(bind(command))) run_after_end();
+  }
+  void post_for_next_turn(Command& command) {
+    post(bind(command), true);
+    mailbox_.note_command();
+  }
   /// For a callback inside a turn that will never go on, as after `exit`. Runs `work`, and then
   /// all that has been posted.
   void run_in_last_turn(absl::FunctionRef<void(protocol::Engine&)> work) {

@@ -62,7 +62,7 @@ OperationId post_standing(const Channel& channel, protocol::Standing standing, b
                 "a standing receive needs a handler, at least one tag, and room for one message");
     return OperationId::none;
   }
-  detail::Draft operation = detail::Core::allocate(Kind::standing, ended);
+  detail::Draft operation = allocate(Kind::standing, ended, extras);
   detail::address(*operation, channel.id(), Sources::any(), standing.tags.first, {});
   operation->account = std::make_shared<protocol::Standing>(std::move(standing));
   return post(core, std::move(operation), extras);
@@ -240,10 +240,19 @@ bool is_resident(const Channel& channel, std::span<const std::byte> bytes) {
   return Inside::core_of(channel)->loop.is_resident({&memory, 1});
 }
 
-void run_inner(const Channel& channel, Function<void()> work, bool can_wait) {
+void run_inner(const Channel& channel, net::Command& work, bool can_wait) {
   const std::shared_ptr<Core> core = Inside::core_of(channel);
-  auto command = [work = std::move(work)](protocol::Engine&) mutable { work(); };
-  can_wait ? core->loop.post_for_next_turn(std::move(command)) : core->command(std::move(command));
+  can_wait ? core->loop.post_for_next_turn(work) : core->loop.post(work);
+}
+
+void run_inner(const Channel& channel, Function<void()> work) {
+  Inside::core_of(channel)->command(
+      [work = std::move(work)](protocol::Engine&) mutable { work(); });
+}
+
+void run_after_turn(const Channel& channel, net::Command& work) {
+  const std::shared_ptr<Core> core = Inside::core_of(channel);
+  core->loop.post_notice(work);
 }
 
 void set_listed(const Channel& channel, std::shared_ptr<const protocol::OtherWaits> waits,

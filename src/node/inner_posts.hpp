@@ -8,6 +8,9 @@
 
 #include "landfall/channel.hpp"
 
+namespace landfall::net {
+class Command;
+}
 namespace landfall::protocol {
 class OtherWaits;
 }
@@ -73,7 +76,10 @@ SumThreads& sum_threads_of(const Channel& channel);
 bool is_resident(const Channel& channel, std::span<const std::byte> bytes);
 /// Runs `work` on the control thread, in order with this thread's posts. Once the node is closed,
 /// it runs inside the call. Work that `can_wait` is left until something else wakes that thread.
-void run_inner(const Channel& channel, Function<void()> work, bool can_wait = false);
+void run_inner(const Channel& channel, net::Command& work, bool can_wait);
+void run_inner(const Channel& channel, Function<void()> work);
+/// The same, after the control thread's present turn but behind no post.
+void run_after_turn(const Channel& channel, net::Command& work);
 /// Status reports and `landfall top` include them from now on, or no longer.
 void set_listed(const Channel& channel, std::shared_ptr<const protocol::OtherWaits> waits,
                 bool is_listed);

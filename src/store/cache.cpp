@@ -37,23 +37,19 @@ void Cache::set_limits(const StoreOptions& options, std::shared_ptr<BlockPool> p
 
 Cache::Entry* Cache::find(const Edition& edition) {
   const auto found = entries_.find(edition);
-  return found == entries_.end() ? nullptr : &found->second;
+  return found == entries_.end() ? nullptr : found->second.get();
 }
 
 bool Cache::has_whole(const Edition& edition) const {
   const auto found = entries_.find(edition);
-  return found != entries_.end() && found->second.is_whole;
+  return found != entries_.end() && found->second->is_whole;
 }
 
 bool Cache::make_room(std::uint64_t bytes, std::span<const Edition> spared) {
   const auto is_too_full = [&] { return used_bytes_ + bytes > capacity_; };
   for (auto next = unpinned_.begin(); next != unpinned_.end() && is_too_full();) {
-    if (std::ranges::binary_search(spared, *next)) {
-      ++next;
-    } else {
-      evict(*next);
-      next = unpinned_.erase(next);
-    }
+    Entry& entry = *next++;
+    if (!std::ranges::binary_search(spared, entry.edition)) evict(entry);
   }
   return !is_too_full();
 }
@@ -61,33 +57,41 @@ bool Cache::make_room(std::uint64_t bytes, std::span<const Edition> spared) {
 Cache::Entry& Cache::add(const Edition& edition, std::uint64_t size) {
   assert(used_bytes_ + charge_for(size) <= capacity_ && !entries_.contains(edition));
   const auto memory = std::make_shared<Memory>(*this, size);
-  Entry& entry = entries_[edition] = {.memory = {memory, &memory->block}, .pins = 1};
+  Entry& entry = *entries_.emplace_hint(entries_.end(), edition, std::make_unique<Entry>())->second;
+  entry.edition = edition;
+  entry.memory = {memory, &memory->block};
+  entry.pins = 1;
   pinned_bytes_ += charge_for(size);
   return entry;
 }
 
 void Cache::pin(Entry& entry) {
   if (entry.pins++ > 0) return;
-  unpinned_.erase(entry.in_unpinned);
+  unpinned_.erase(unpinned_.iterator_to(entry));
   pinned_bytes_ += charge_for(entry.memory->size());
 }
 
 void Cache::unpin(const Edition& edition) {
-  Entry& entry = entries_.at(edition);
+  unpin_untrimmed(*entries_.at(edition));
+  trim();
+}
+
+void Cache::unpin_untrimmed(Entry& entry) {
   if (--entry.pins > 0) return;
   pinned_bytes_ -= charge_for(entry.memory->size());
-  if (entry.is_whole && used_bytes_ <= capacity_) {
-    entry.in_unpinned = unpinned_.insert(unpinned_.end(), edition);
-  } else {
-    evict(edition);
-  }
-  for (; used_bytes_ - pinned_bytes_ > max_unpinned_bytes_ && !unpinned_.empty();
-       unpinned_.pop_front())
-    evict(unpinned_.front());
+  unpinned_.push_back(entry);
+  if (!entry.is_whole || used_bytes_ > capacity_) evict(entry);
   on_room_();
 }
 
-void Cache::evict(Edition edition) {
+void Cache::trim() {
+  while (used_bytes_ - pinned_bytes_ > max_unpinned_bytes_ && !unpinned_.empty())
+    evict(unpinned_.front());
+}
+
+void Cache::evict(Entry& entry) {
+  const Edition edition = entry.edition;
+  unpinned_.erase(unpinned_.iterator_to(entry));
   on_eviction_(edition);
   entries_.erase(edition);
 }

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <algorithm>
-#include <list>
-#include <map>
+#include <boost/intrusive/list.hpp>
 
 #include "landfall/block_pool.hpp"
 #include "store/messages.hpp"
@@ -13,12 +14,12 @@ namespace landfall::store {
 /// longest makes room first.
 class Cache {
  public:
-  struct Entry {
+  struct Entry : boost::intrusive::list_base_hook<> {
+    Edition edition;
     /// It counts against the cap until its last holder lets go, which a transfer may do late.
     std::shared_ptr<Block> memory;
     bool is_whole = false;
     std::size_t pins = 0;
-    std::list<Edition>::iterator in_unpinned{};
   };
 
   /// Neither function may call the cache.
@@ -39,6 +40,7 @@ class Cache {
     return capacity_ - std::min(capacity_, pinned_bytes_);
   }
 
+  [[nodiscard]] bool is_empty() const { return used_bytes_ == 0; }
   [[nodiscard]] Entry* find(const Edition& edition);
   [[nodiscard]] bool has_whole(const Edition& edition) const;
   /// Evicts until `bytes` more would fit. False if they still do not. `spared` is sorted.
@@ -48,13 +50,16 @@ class Cache {
   void pin(Entry& entry);
   /// An entry that is not whole goes with its last pin.
   void unpin(const Edition& edition);
+  /// The same, but it stays until `trim` even if no unpinned block is to be kept.
+  void unpin_untrimmed(Entry& entry);
+  void trim();
 
   void add_to(StoreSnapshot& snapshot) const;
 
  private:
   struct Memory;
 
-  void evict(Edition edition);
+  void evict(Entry& entry);
 
   Function<void(const Edition&)> on_eviction_;
   Function<void()> on_room_;
@@ -64,8 +69,8 @@ class Cache {
   std::uint64_t pinned_bytes_ = 0;
   /// A pool keeps its free pages, so each capacity has a new one. Its blocks hold the old one.
   std::shared_ptr<BlockPool> pool_;
-  std::map<Edition, Entry> entries_;
-  std::list<Edition> unpinned_;  ///< Oldest first.
+  absl::btree_map<Edition, std::unique_ptr<Entry>> entries_;
+  boost::intrusive::list<Entry> unpinned_;  ///< Oldest first.
 };
 
 }  // namespace landfall::store

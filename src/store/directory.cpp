@@ -3,12 +3,12 @@
 namespace landfall::store {
 
 void Directory::publish(BlockKey key, std::uint64_t version, Pinned block) {
-  versions_.emplace(key, version);
+  const Published& published = published_[key] = {version, block};
   uploads_.offer(version, std::move(block));
   for (auto next = waiting_.lower_bound({key, 0, 0});
        next != waiting_.end() && std::get<0>(next->first) == key; next = waiting_.erase(next)) {
     grant(std::get<1>(next->first),
-          {.id = std::get<2>(next->first), .key = key, .priority = next->second}, version);
+          {.id = std::get<2>(next->first), .key = key, .priority = next->second}, published);
   }
   const std::uint64_t bucket = bucket_of(key);
   for (auto next = overflow_.begin(); next != overflow_.end();) {
@@ -20,15 +20,15 @@ void Directory::publish(BlockKey key, std::uint64_t version, Pinned block) {
 }
 
 void Directory::withdraw(BlockKey key) {
-  if (const auto entry = versions_.extract(key)) uploads_.withdraw(entry.mapped());
+  if (const auto entry = published_.extract(key)) uploads_.withdraw(entry.mapped().version);
 }
 
 void Directory::withdraw_all() {
-  for (const auto& [key, version] : std::exchange(versions_, {})) uploads_.withdraw(version);
+  for (const auto& [key, each] : std::exchange(published_, {})) uploads_.withdraw(each.version);
 }
 
 void Directory::handle(Rank source, const Ask& ask) {
-  if (const auto found = versions_.find(ask.key); found != versions_.end()) {
+  if (const auto found = published_.find(ask.key); found != published_.end()) {
     grant(source, ask, found->second);
   } else if (waiting_.size() < max_waiting_) {
     waiting_.try_emplace({ask.key, source, ask.id}, ask.priority);
@@ -37,15 +37,15 @@ void Directory::handle(Rank source, const Ask& ask) {
   }
 }
 
-void Directory::grant(Rank rank, const Ask& ask, std::uint64_t version) {
-  Pinned block = uploads_.find(version);
+void Directory::grant(Rank rank, const Ask& ask, const Published& published) {
+  const auto& [version, block] = published;
   const Grant grant{ask.id, ask.key, uploads_.edition_of(version), block.size()};
   const bool is_inline = block.size() <= max_inline_bytes && rank != peers_.self().rank;
-  peers_.tell_in_turn(rank, ask.priority, {grant, is_inline ? std::move(block) : Pinned()});
+  peers_.tell_in_turn(rank, ask.priority, {grant, is_inline ? block : Pinned()});
 }
 
 void Directory::add_to(StoreSnapshot& snapshot) const {
-  snapshot.published_blocks = versions_.size();
+  snapshot.published_blocks = published_.size();
   snapshot.waiting_gets = waiting_.size();
 }
 

@@ -19,7 +19,7 @@ class Directory {
 
   void set_limit(std::uint32_t waiting_gets) { max_waiting_ = waiting_gets; }
 
-  [[nodiscard]] bool contains(BlockKey key) const { return versions_.contains(key); }
+  [[nodiscard]] bool contains(BlockKey key) const { return published_.contains(key); }
   void publish(BlockKey key, std::uint64_t version, Pinned block);
   void withdraw(BlockKey key);
   void withdraw_all();
@@ -29,14 +29,20 @@ class Directory {
     waiting_.erase({forget.key, source, forget.id});
   }
 
+  [[nodiscard]] bool is_idle() const { return waiting_.empty() && overflow_.empty(); }
   void add_to(StoreSnapshot& snapshot) const;
 
  private:
-  void grant(Rank rank, const Ask& ask, std::uint64_t version);
+  struct Published {
+    std::uint64_t version = 0;
+    Pinned block;
+  };
+
+  void grant(Rank rank, const Ask& ask, const Published& published);
 
   Peers& peers_;
   Uploads& uploads_;
-  absl::flat_hash_map<BlockKey, std::uint64_t> versions_;
+  absl::flat_hash_map<BlockKey, Published> published_;
   /// The asks for keys that are not published, with their ranks and ids.
   absl::btree_map<std::tuple<BlockKey, Rank, std::uint64_t>, std::int32_t> waiting_;
   std::uint32_t max_waiting_ = StoreOptions().waiting_gets;

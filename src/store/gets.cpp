@@ -45,8 +45,10 @@ void Gets::start(GetId id, std::span<const BlockName> blocks, std::int32_t prior
     return done(failure_of_get(blocks.front(), {ErrorCode::no_room, cause}), {});
   }
   parts_ += blocks.size();
-  Get& get =
-      gets_.emplace(id, Get{id, priority, std::move(done), host_.now(), ++started_}).first->second;
+  Get& get = gets_
+                 .emplace_hint(gets_.end(), id,
+                               Get{id, priority, std::move(done), host_.now(), ++started_})
+                 ->second;
   for (const BlockName& name : blocks) get.parts.push_back({name});
   blocks.empty() ? succeed(get) : ask(get, sent_ask);
   warn_later();
@@ -57,7 +59,8 @@ void Gets::ask(Get& get, std::uint64_t sent_ask) {
   for (std::size_t index = 0; Part & part : get.parts) {
     part.watch = peers_.watch(part.name.owner);
     part.ask = sent_ask != 0 ? sent_ask : peers_.next_id();
-    asks_.emplace(ask_of(part), std::pair(get.id, index++));
+    asks_.emplace(ask_of(part), std::pair(&get, index++));
+    if (!asks_by_bucket_.empty()) asks_by_bucket_.insert(bucket_name_of(part));
     if (sent_ask == 0)
       peers_.tell_in_turn(part.name.owner, get.priority,
                           {Ask{part.ask, part.name.key, get.priority}});
@@ -79,39 +82,57 @@ void Gets::repeat_later(Rank owner, const Ask& ask) {
 }
 
 void Gets::handle(Rank source, const AskAgain& again) {
-  const auto end = asks_.upper_bound({source, again.bucket, UINT64_MAX});
-  for (auto next = asks_.lower_bound({source, again.bucket, 0}); next != end; ++next) {
-    const Get& get = gets_.at(next->second.first);
-    const Part& part = get.parts[next->second.second];
-    peers_.tell(source, Ask{part.ask, part.name.key, get.priority});
+  if (asks_by_bucket_.empty()) {
+    for (const auto& [name, asker] : asks_)
+      asks_by_bucket_.insert(bucket_name_of(asker.first->parts[asker.second]));
+  }
+  const auto end = asks_by_bucket_.upper_bound({source, again.bucket, UINT64_MAX});
+  for (auto next = asks_by_bucket_.lower_bound({source, again.bucket, 0}); next != end; ++next) {
+    const auto [get, index] = asks_.at({source, std::get<2>(*next)});
+    const Part& part = get->parts[index];
+    peers_.tell(source, Ask{part.ask, part.name.key, get->priority});
   }
 }
 
 void Gets::handle(Rank source, const Grant& grant, std::span<const std::byte> payload) {
-  const auto answered = asks_.extract({source, bucket_of(grant.key), grant.id});
+  const auto answered = asks_.extract({source, grant.id});
   if (!answered) return repeat_later(source, {grant.id, grant.key});
-  Get& get = gets_.at(answered.mapped().first);
+  Get& get = *answered.mapped().first;
   Part& part = get.parts[answered.mapped().second];
+  asks_by_bucket_.erase(bucket_name_of(part));
+  part.ask = 0;
   part.edition = grant.edition;
   part.size = grant.size;
-  if (!is_own(part) && payload.size() == grant.size) keep_small_block(grant.edition, payload);
-  if (--get.ungranted > 0) return;
-  for (const Part& each : get.parts)
-    ++by_edition_.try_emplace({each.edition, get.id}, Sharer{&get}).first->second.parts;
-  admit(get, /*has_heard_owner=*/true);
+  --get.ungranted;
+  const bool has_bytes = !is_own(part) && payload.size() == grant.size;
+  Cache::Entry* const kept = has_bytes ? keep_small_block(grant.edition, payload) : nullptr;
+  // It has all that it needs, and no get waits for room that it could share.
+  if (kept != nullptr && get.parts.size() == 1 && line_.empty()) {
+    part.is_pinned = true;
+    return succeed(get);
+  }
+  if (kept != nullptr) cache_.unpin_untrimmed(*kept);
+  if (get.ungranted == 0) {
+    for (const Part& each : get.parts)
+      ++by_edition_.try_emplace({each.edition, get.id}, Sharer{&get}).first->second.parts;
+    admit(get, /*has_heard_owner=*/true);
+  }
+  cache_.trim();
 }
 
-/// If there is no room for it now, it is fetched like any other block when there is.
-void Gets::keep_small_block(const Edition& edition, std::span<const std::byte> bytes) {
-  if (cache_.find(edition) != nullptr || !cache_.make_room(Cache::charge_for(bytes.size()))) return;
+/// Returns it with one pin. If there is no room for it now, it is fetched like any other block when
+/// there is.
+Cache::Entry* Gets::keep_small_block(const Edition& edition, std::span<const std::byte> bytes) {
+  if (cache_.find(edition) != nullptr || !cache_.make_room(Cache::charge_for(bytes.size())))
+    return nullptr;
   try {
     Cache::Entry& entry = cache_.add(edition, bytes.size());
     std::copy_n(bytes.data(), bytes.size(), entry.memory->data());
     entry.is_whole = true;
+    return &entry;
   } catch (const std::bad_alloc&) {
-    return;  // The get fails when it tries the same allocation.
+    return nullptr;  // The get fails when it tries the same allocation.
   }
-  cache_.unpin(edition);
 }
 
 void Gets::handle_download(const Edition& edition, const Error& error) {
@@ -142,7 +163,9 @@ std::vector<Gets::Sharer> Gets::gets_of(const Edition& edition) const {
 
 void Gets::handle_loss(Rank rank, const Error& error) {
   losses_[rank] = {started_, error};
-  asks_.erase(asks_.lower_bound({rank, 0, 0}), asks_.lower_bound({rank + 1, 0, 0}));
+  asks_.erase(asks_.lower_bound({rank, 0}), asks_.lower_bound({rank + 1, 0}));
+  asks_by_bucket_.erase(asks_by_bucket_.lower_bound({rank, 0, 0}),
+                        asks_by_bucket_.lower_bound({rank + 1, 0, 0}));
   // One by one, these would take nearly as long as all the rest of failing their gets.
   by_edition_.erase(by_edition_.lower_bound({{.owner = rank}, GetId::none}),
                     by_edition_.lower_bound({{.owner = rank + 1}, GetId::none}));
@@ -156,6 +179,7 @@ void Gets::doom_all(const Error& error) {
 
 void Gets::handle_end(const Error& error) {
   asks_.clear();
+  asks_by_bucket_.clear();
   doom_all(error);
   while (next_to_sweep_) sweep(SIZE_MAX);
 }
@@ -210,8 +234,10 @@ void Gets::reset(Get& get) {
   leave_line(get);
   unpin(get);
   for (Part& part : get.parts) {
-    if (asks_.erase(ask_of(part)) > 0)
+    if (part.ask != 0 && asks_.erase(ask_of(part)) > 0) {
+      asks_by_bucket_.erase(bucket_name_of(part));
       peers_.tell(part.name.owner, Forget{part.ask, part.name.key});
+    }
     by_edition_.erase({part.edition, get.id});
     part.own = {};
   }

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <atomic>
 #include <map>
@@ -49,6 +50,7 @@ class Gets {
   void handle(Rank source, const AskAgain& again);
   void handle_loss(Rank rank, const Error& error);
 
+  [[nodiscard]] bool is_idle() const { return gets_.empty() && cache_.is_empty(); }
   void add_to(StoreSnapshot& snapshot) const;
   // As in `protocol::OtherWaits`.
   [[nodiscard]] std::vector<PendingOperation> oldest(std::size_t most) const;
@@ -60,8 +62,8 @@ class Gets {
 
   struct Part {
     BlockName name;
-    std::uint64_t ask = 0;
-    Peers::Watch watch{};  ///< On the owner.
+    std::uint64_t ask = 0;  ///< 0 once it is answered.
+    Peers::Watch watch{};   ///< On the owner.
     Edition edition{};
     std::uint64_t size = 0;
     Pinned own{};  ///< The block, if this rank is its owner, once the get has room.
@@ -80,14 +82,14 @@ class Gets {
     Store::GetAllCallback done;
     Clock::time_point posted_at;
     std::uint64_t order = 0;
-    std::vector<Part> parts{};
+    absl::InlinedVector<Part, 1> parts{};
     std::size_t ungranted = 0;
     std::size_t missing = 0;  ///< The parts that are pinned, and not whole yet.
     /// While it is in line: how many more bytes it would pin, at its last try.
     std::optional<std::uint64_t> need{};
   };
-  /// The owner, the bucket of the key, and the ask's id.
-  using AskName = std::tuple<Rank, std::uint64_t, std::uint64_t>;
+  /// The owner and the ask's id. Answers come in about that order.
+  using AskName = std::pair<Rank, std::uint64_t>;
   using Share = std::pair<Edition, GetId>;
   struct ByOwner {
     bool operator()(const Share& a, const Share& b) const {
@@ -104,9 +106,7 @@ class Gets {
     std::uint64_t absent = 0;
   };
 
-  static AskName ask_of(const Part& part) {
-    return {part.name.owner, bucket_of(part.name.key), part.ask};
-  }
+  static AskName ask_of(const Part& part) { return {part.name.owner, part.ask}; }
   [[nodiscard]] bool is_own(const Part& part) const {
     return part.name.owner == peers_.self().rank;
   }
@@ -114,14 +114,17 @@ class Gets {
 
   void ask(Get& get, std::uint64_t sent_ask = 0);
   [[nodiscard]] bool is_unanswered(Rank owner, const Ask& ask) const {
-    return asks_.contains({owner, bucket_of(ask.key), ask.id});
+    return asks_.contains({owner, ask.id});
+  }
+  static auto bucket_name_of(const Part& part) {
+    return std::tuple(part.name.owner, bucket_of(part.name.key), part.ask);
   }
   void repeat_later(Rank owner, const Ask& ask);
   void warn_later();
   void warn_of_old_gets();
   [[nodiscard]] bool awaits(const Get& get, const Part& part) const;
   [[nodiscard]] const Part& awaited_part(const Get& get) const;
-  void keep_small_block(const Edition& edition, std::span<const std::byte> bytes);
+  Cache::Entry* keep_small_block(const Edition& edition, std::span<const std::byte> bytes);
 
   [[nodiscard]] Demand demand_of(const Get& get);
   void admit(Get& get, bool has_heard_owner);
@@ -154,7 +157,10 @@ class Gets {
   Downloads& downloads_;
   std::map<GetId, Get> gets_;
   /// With the get and the index of its part.
-  absl::btree_map<AskName, std::pair<GetId, std::size_t>> asks_;
+  absl::btree_map<AskName, std::pair<Get*, std::size_t>> asks_;
+  /// The same asks by owner, bucket and id. It is empty until an owner says `AskAgain`, since few
+  /// ever do, and its order costs each get a cache miss.
+  absl::btree_set<std::tuple<Rank, std::uint64_t, std::uint64_t>> asks_by_bucket_;
   /// The editions of the gets that have all their grants, but for those of lost owners.
   absl::btree_map<Share, Sharer, ByOwner> by_edition_;
   std::map<Rank, Doom> losses_;

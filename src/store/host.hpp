@@ -29,6 +29,7 @@ struct Identity {
 struct Precedence {
   std::int32_t priority = 0;
   std::uint64_t block_bytes = 0;  ///< A chunk waits for what its whole block would wait for.
+  bool is_awaited = false;  ///< More waits for its confirmation, which must not wait for a ride.
 };
 
 /// All that the store's logic needs from the world, so that tests can simulate it.
@@ -59,6 +60,8 @@ class Host {
   /// Runs `step` if some page of `bytes` is not in memory. Another thread asks, and touches none.
   virtual void if_paged_out(std::span<const std::byte> /*bytes*/, Function<void()>&& /*step*/) {}
   [[nodiscard]] virtual Clock::time_point now() const = 0;
+  /// Any thread may call it. It never repeats in this process, and is never 0.
+  virtual std::uint64_t next_number() = 0;
   virtual void defer(Function<void()> step) = 0;
   /// Runs `step` after `delay`, or never if the store has ended by then.
   virtual void after(Clock::duration delay, Function<void()> step) = 0;

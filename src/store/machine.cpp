@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "wire/layout.hpp"
+
 namespace landfall::store {
 
 Machine::Machine(Host& host, Identity self)
@@ -17,11 +19,21 @@ Machine::Machine(Host& host, Identity self)
       directory_(peers_, uploads_),
       gets_(host, peers_, uploads_, downloads_) {}
 
-void Machine::handle_message(Rank source, std::span<const std::byte> message) {
-  const std::optional<Control> control = decode(message);
-  if (!control)
-    return host_.revoke(fmt::format("rank {} sent a message that the store cannot read", source));
-  const auto handle = [&](const auto& each) {
+void Machine::handle_message(Rank source, std::span<const std::byte> parcel) {
+  while (parcel.size() >= sizeof(Header)) {
+    const auto header = wire::load<Header>(parcel);
+    const std::optional<Control> control = decode(header);
+    parcel = parcel.subspan(sizeof header);
+    if (!control || header.payload_bytes > parcel.size()) break;
+    handle(source, *control, parcel.first(header.payload_bytes));
+    parcel = parcel.subspan(header.payload_bytes);
+    if (parcel.empty()) return;
+  }
+  host_.revoke(fmt::format("rank {} sent a message that the store cannot read", source));
+}
+
+void Machine::handle(Rank source, const Control& control, std::span<const std::byte> payload) {
+  const auto pass_on = [&](const auto& each) {
     if constexpr (requires { directory_.handle(source, each); }) {
       directory_.handle(source, each);
     } else if constexpr (requires { peers_.handle(source, each); }) {
@@ -33,10 +45,10 @@ void Machine::handle_message(Rank source, std::span<const std::byte> message) {
     } else if constexpr (requires { gets_.handle(source, each); }) {
       gets_.handle(source, each);
     } else {
-      gets_.handle(source, each, message.subspan(sizeof(Header)));
+      gets_.handle(source, each, payload);
     }
   };
-  std::visit(handle, *control);
+  std::visit(pass_on, control);
 }
 
 void Machine::handle_end(const Error& error) {
@@ -57,6 +69,11 @@ void Machine::close(const Error& error) {
   gets_.doom_all(error);
   gets_.set_limits({.cache_bytes = 0}, nullptr);
   directory_.withdraw_all();
+}
+
+bool Machine::is_idle() const {
+  return peers_.is_idle() && uploads_.is_idle() && downloads_.is_idle() && directory_.is_idle() &&
+         gets_.is_idle();
 }
 
 StoreSnapshot Machine::snapshot() const {

@@ -11,7 +11,7 @@ class Machine {
  public:
   Machine(Host& host, Identity self);
 
-  void handle_message(Rank source, std::span<const std::byte> message);
+  void handle_message(Rank source, std::span<const std::byte> parcel);
   /// The channel has ended. It must be called before the machine is destroyed.
   void handle_end(const Error& error);
   /// Why the channel has ended. Once that is set, nothing more may be published or started.
@@ -21,6 +21,8 @@ class Machine {
   void open(const StoreOptions& options, std::shared_ptr<BlockPool> pool);
   void close(const Error& error);
 
+  /// Whether a new machine could take its place, since it holds nothing and owes nobody.
+  [[nodiscard]] bool is_idle() const;
   [[nodiscard]] StoreSnapshot snapshot() const;
 
   Peers& peers() { return peers_; }
@@ -31,6 +33,8 @@ class Machine {
   [[nodiscard]] const Gets& gets() const { return gets_; }
 
  private:
+  void handle(Rank source, const Control& control, std::span<const std::byte> payload);
+
   Host& host_;
   Peers peers_;
   Uploads uploads_;

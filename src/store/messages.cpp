@@ -8,7 +8,7 @@
 namespace landfall::store {
 
 Header encode(const Control& control) {
-  Header header{.kind = control.index()};
+  Header header{.kind = static_cast<std::uint32_t>(control.index())};
   std::visit(
       [&](const wire::Packed auto& message) {
         static_assert(sizeof message <= sizeof header.body);
@@ -18,10 +18,8 @@ Header encode(const Control& control) {
   return header;
 }
 
-std::optional<Control> decode(std::span<const std::byte> message) {
+std::optional<Control> decode(const Header& header) {
   constexpr std::size_t kinds = std::variant_size_v<Control>;
-  if (message.size() < sizeof(Header)) return std::nullopt;
-  const auto header = wire::load<Header>(message);
   if (header.kind >= kinds) return std::nullopt;
   return boost::mp11::mp_with_index<kinds>(header.kind, [&](auto kind) -> Control {
     return wire::load<std::variant_alternative_t<kind, Control>>(header.body);

@@ -118,16 +118,17 @@ using Control = std::variant<Ask, Forget, Grant, AskAgain, Join, Pull, Feed, Rep
 
 /// A `Control` on the wire.
 struct Header {
-  std::uint64_t kind = 0;  ///< Its index in the variant.
+  std::uint32_t kind = 0;           ///< Its index in the variant.
+  std::uint32_t payload_bytes = 0;  ///< They follow it, and the next header follows them.
   std::array<std::byte, 40> body{};
 };
 
 Header encode(const Control& control);
-/// Empty if `message` does not start with a valid header.
-std::optional<Control> decode(std::span<const std::byte> message);
+/// Empty if it is of no known kind.
+std::optional<Control> decode(const Header& header);
 
-/// A message of up to 8 KiB is always sent at once, so such a grant never holds up those behind it.
-inline constexpr std::size_t max_inline_bytes = (8 << 10) - sizeof(Header);
+/// A larger block would often have to be pulled, and would hold up the messages behind it.
+inline constexpr std::size_t max_inline_bytes = 8 << 10;
 
 inline constexpr unsigned bucket_bits = 13;
 constexpr std::uint64_t bucket_of(BlockKey key) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <deque>
 #include <system_error>
 
 #include "landfall/ordered_queue.hpp"
@@ -16,11 +17,11 @@ namespace {
 
 constexpr std::string_view label = "store";
 
-/// What the services of one node share.
-struct Services {
-  std::map<ChannelId, std::weak_ptr<Service>> by_channel;
-  std::weak_ptr<SideThread> side_thread;
-};
+/// So many may idle. A program that cycles through a few groups then starts none again, and the
+/// last messages about a block find the service that they are meant for.
+constexpr std::size_t most_unvisited = 64;
+/// It takes two visits to end one, so with any fewer their number could grow.
+constexpr std::size_t visits_per_start = 3;
 
 class RunAtOnce final : public ReadyQueue, public std::enable_shared_from_this<RunAtOnce> {
  public:
@@ -47,97 +48,174 @@ bool is_resident(std::span<const std::byte> bytes) {
 
 }  // namespace
 
-std::shared_ptr<Service> Service::of(const Channel& channel) {
+/// What the services of one node share.
+struct Services {
+  std::mutex mutex;
+  std::map<ChannelId, std::weak_ptr<Service>> by_channel;
+  std::deque<ChannelId> to_visit;  ///< The same channels, in turn.
+  std::weak_ptr<SideThread> side_thread;
+  std::atomic<std::uint64_t> last_number = 0;
+};
+
+namespace {
+
+std::shared_ptr<Services> services_of(const Channel& channel) {
   static std::mutex mutex;
   const std::scoped_lock lock(mutex);
   std::shared_ptr<void>& state = detail::store_state_of(channel);
   if (!state) state = std::make_shared<Services>();
-  auto& services = *static_cast<Services*>(state.get());
-  if (auto service = services.by_channel[channel.id()].lock()) return service;
-  // Each view has channels of its own.
-  std::erase_if(services.by_channel, [](const auto& entry) { return entry.second.expired(); });
+  return std::static_pointer_cast<Services>(state);
+}
 
-  std::shared_ptr<SideThread> side_thread = services.side_thread.lock();
+std::shared_ptr<SideThread> side_thread_of(Services& all) {
+  std::shared_ptr<SideThread> side_thread = all.side_thread.lock();
   try {
-    if (!side_thread) services.side_thread = side_thread = std::make_shared<SideThread>();
+    if (!side_thread) all.side_thread = side_thread = std::make_shared<SideThread>();
   } catch (const std::system_error& error) {
     throw Exception(ErrorCode::no_room,
                     fmt::format("cannot start the store's thread: {}", error.what()));
   }
-  // With `make_shared`, the weak pointers of its timers would keep its memory.
-  std::shared_ptr<Service> service = std::make_unique<Service>(channel, std::move(side_thread));
-  service->subscribe();
-  services.by_channel[channel.id()] = service;
-  return service;
+  return side_thread;
 }
 
-Service::Service(const Channel& channel, std::shared_ptr<SideThread> side_thread)
+}  // namespace
+
+std::shared_ptr<Service> Service::of(const Channel& channel) {
+  const std::shared_ptr<Services> all = services_of(channel);
+  std::vector<std::shared_ptr<Service>> visited;
+  std::unique_lock lock(all->mutex);
+  if (!all->by_channel.contains(channel.id())) {
+    visited = next_to_visit(*all);
+    all->to_visit.push_back(channel.id());
+  }
+  std::weak_ptr<Service>& entry = all->by_channel[channel.id()];
+  std::shared_ptr<Service> service = entry.lock();
+  if (!service) {
+    // With `make_shared`, the weak pointers of its timers would keep its memory.
+    service = std::make_unique<Service>(channel, all, side_thread_of(*all));
+    detail::set_listed(channel, service, true);
+    service->subscribe();
+    entry = service;
+  }
+  ++service->users_;
+  service->was_used_ = true;
+  lock.unlock();
+  // The deleter must let go of the service, which the last weak pointer would do too late.
+  std::shared_ptr<Service> use(
+      service.get(), [service](Service*) mutable { --std::exchange(service, {})->users_; });
+  for (const auto& other : visited)
+    other->post([&other = *other](Machine&) { other.retire_if_unused(); });
+  return use;
+}
+
+std::vector<std::shared_ptr<Service>> Service::next_to_visit(Services& all) {
+  std::vector<std::shared_ptr<Service>> next;
+  for (std::size_t visit = 0; visit < visits_per_start && all.to_visit.size() > most_unvisited;
+       ++visit) {
+    const ChannelId channel = all.to_visit.front();
+    if (auto service = all.by_channel[channel].lock()) {
+      next.push_back(std::move(service));
+      all.to_visit.push_back(channel);
+    } else {
+      all.by_channel.erase(channel);
+    }
+    all.to_visit.pop_front();
+  }
+  return next;
+}
+
+Service::Service(const Channel& channel, std::shared_ptr<Services> all,
+                 std::shared_ptr<SideThread> side_thread)
     : channel_(channel),
+      all_(std::move(all)),
       side_thread_(std::move(side_thread)),
       steps_(OrderedQueue(*std::make_shared<RunAtOnce>()).shared_state()),
       machine_(*this, {channel.rank(), detail::generation_of(channel), detail::host_of(channel)}) {}
 
+std::uint64_t Service::next_number() { return ++all_->last_number; }
+
 void Service::subscribe() {
-  const auto self = shared_from_this();
-  const auto on_message = [self](Message message) {
-    self->defer([&machine = self->machine_, message = std::move(message)] {
-      machine.handle_message(message.source(), message.bytes());
-    });
+  const auto on_message = [self = shared_from_this()](Message message) {
+    self->was_used_.store(true, std::memory_order_relaxed);
+    self->take(*self->step_for([message = std::move(message)](Machine& machine) {
+                      machine.handle_message(message.source(), message.bytes());
+                    })
+                    .release());
   };
-  detail::set_listed(channel_, self, true);
   detail::subscribe(channel_, {control_tag, control_tag}, {}, on_message,
-                    as_step([this](const Completion& ended) { handle_end(ended.error); }),
-                    {.is_inner = true});
+                    as_step([this](const Completion& ended) { handle_unsubscribed(ended.error); }),
+                    {.id = &subscription_, .is_inner = true});
+}
+
+void Service::retire_if_unused() {
+  if (was_used_.exchange(false) || users_ > 0 || has_ended_ || !machine_.is_idle()) return;
+  channel_.cancel(OperationId{subscription_});
+}
+
+/// Messages that come from now on wait for the channel's next service, as before its first.
+bool Service::leave_if_unused() {
+  // The control thread must not wait for a thread of the program's.
+  const std::unique_lock lock(all_->mutex, std::try_to_lock);
+  if (!lock || was_used_ || users_ > 0 || !machine_.is_idle()) return false;
+  all_->by_channel[channel_.id()].reset();
+  return true;
+}
+
+/// A message or a user may have come while it was being retired.
+void Service::handle_unsubscribed(const Error& error) {
+  error.code == ErrorCode::cancelled && !leave_if_unused() ? subscribe() : handle_end(error);
 }
 
 void Service::handle_end(const Error& error) {
   has_ended_ = true;
   machine_.handle_end(error);
+  defer([this] { push_callbacks(); });
   detail::set_listed(channel_, shared_from_this(), false);
   // The program may free its buffers once `close` has returned.
   if (error.code != ErrorCode::closed) return;
   while (const std::uint32_t due = checksums_due_) checksums_due_.wait(due);
 }
 
-void Service::defer(Function<void()> step) {
+void Service::take(Job& step) {
   const std::shared_ptr<ReadyQueue> steps = steps_;  // The last step destroys the service.
-  steps->push(Batch(Job::from([self = shared_from_this(), step = std::move(step)]() mutable {
-    std::exchange(step, {})();  // What it has captured must go before the service can.
-  })));
+  steps->push(Batch(&step));
+}
+
+void Service::defer(Function<void()> step) {
+  take(*step_for([step = std::move(step)](Machine&) mutable { step(); }).release());
 }
 
 Callback Service::as_step(Callback callback) {
-  return [self = shared_from_this(), callback = std::move(callback)](Completion done) mutable {
-    self->defer([callback = std::move(callback), done = std::move(done)]() mutable {
-      callback(std::move(done));
-    });
+  struct Work {
+    void operator()(Machine& /*machine*/) { callback(std::move(done)); }
+    Callback callback;
+    Completion done{};
   };
-}
-
-void Service::post(Function<void(Machine&)> step, bool can_wait) {
-  auto work = [self = shared_from_this(), step = std::move(step)]() mutable {
-    self->defer([&machine = self->machine_, step = std::move(step)]() mutable { step(machine); });
+  return [step = step_for(Work{std::move(callback)})](Completion done) mutable {
+    step->work.done = std::move(done);
+    Service& service = *step->service;
+    service.take(*step.release());
   };
-  detail::run_inner(channel_, std::move(work), can_wait);
-}
-
-void Service::ask_and_post(BlockName block, std::int32_t priority,
-                           Function<void(Machine&, std::uint64_t)> step) {
-  if (!machine_.peers().may_ask_at_once())
-    return post([step = std::move(step)](Machine& machine) mutable { step(machine, 0); });
-  // The get may complete, and its callback destroy the store, before the send returns.
-  const auto self = shared_from_this();
-  const Ask ask{machine_.peers().next_id(), block.key, priority};
-  post([ask, step = std::move(step)](Machine& machine) mutable { step(machine, ask.id); },
-       /*can_wait=*/true);
-  // The get is accepted by now, so nothing may be thrown.
-  net::abort_on_exception([&] { machine_.gets().send_first_ask(block.owner, ask); });
 }
 
 void Service::deliver(Function<void()> callback, const Error& failure) {
   if (failure) callback = detail::telling_of(channel_, failure, std::move(callback));
-  if (callbacks_.empty()) defer([this] { detail::push(channel_, std::move(callbacks_)); });
+  if (callbacks_.empty()) {
+    // Waking a worker costs as much as a small get, so in a burst a whole turn shares one.
+    constexpr std::chrono::microseconds burst_gap{20};
+    if (Clock::now() - pushed_at_ < burst_gap && !has_ended_) {
+      detail::run_after_turn(channel_,
+                             step_for([this](Machine&) { push_callbacks(); }).release()->arrival);
+    } else {
+      defer([this] { push_callbacks(); });
+    }
+  }
   callbacks_.push(Job::from(std::move(callback)));
+}
+
+void Service::push_callbacks() {
+  detail::push(channel_, std::move(callbacks_));
+  pushed_at_ = Clock::now();
 }
 
 std::shared_ptr<const void> Service::on_release(Function<void()> step,
@@ -164,7 +242,9 @@ std::shared_ptr<const void> Service::on_release(Function<void()> step,
 void Service::send(Rank rank, Tag tag, std::span<const ConstBuffer> pieces, Precedence precedence,
                    Callback done) {
   detail::send(channel_, rank, tag, pieces, as_step(std::move(done)), {precedence.priority, label},
-               {.is_inner = true, .is_patient = true, .block_bytes = precedence.block_bytes});
+               {.is_inner = true,
+                .is_patient = !precedence.is_awaited,
+                .block_bytes = precedence.block_bytes});
 }
 
 OperationId Service::receive(Rank rank, Tag tag, MutableBuffer buffer, Precedence precedence,
@@ -231,12 +311,15 @@ void Service::warn(std::string text) { detail::log_warning(channel_, std::move(t
 Clock::duration Service::warn_after() const { return detail::warn_after_of(channel_); }
 
 void Service::after(Clock::duration delay, Function<void()> step) {
+  if (delay == Clock::duration::zero()) {
+    if (!has_ended_) post([step = std::move(step)](Machine&) mutable { step(); });
+    return;
+  }
   auto post_step = [weak = weak_from_this(), step = std::move(step)]() mutable {
     const auto self = weak.lock();
     if (!self || self->has_ended_) return;
     self->post([step = std::move(step)](Machine&) mutable { step(); });
   };
-  if (delay == Clock::duration::zero()) return post_step();
   side_thread_->run_at(Clock::now() + delay, std::move(post_step));
 }
 

@@ -1,5 +1,6 @@
 #include "landfall/store.hpp"
 
+#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
 #include <cstring>
@@ -12,21 +13,35 @@ namespace {
 using store::Machine;
 using store::Service;
 
+/// A get, from its post to its callback. It has one of the two.
+struct Request {
+  absl::InlinedVector<BlockName, 1> blocks;
+  Store::GetCallback take_one{};
+  Store::GetAllCallback take_all{};
+  Completion result{};
+  std::vector<Pinned> pins{};
+
+  void call_back() {
+    if (take_all) return take_all(std::move(result), std::move(pins));
+    take_one(std::move(result), pins.empty() ? Pinned() : std::move(pins.front()));
+  }
+};
+
 /// Runs in a step, which the service outlives.
-void start_get(Service& service, Machine& machine, GetId id, std::span<const BlockName> blocks,
-               Store::GetAllCallback callback, GetOptions options, std::uint64_t sent_ask) {
-  auto done = [&service, callback = std::move(callback)](Completion result,
-                                                         std::vector<Pinned> pins) mutable {
-    if (!callback) return;
+void start_get(Service& service, Machine& machine, GetId id, std::unique_ptr<Request> request,
+               std::int32_t priority, std::uint64_t sent_ask) {
+  const auto blocks = std::move(request->blocks);
+  auto done = [&service, request = std::move(request)](Completion result,
+                                                       std::vector<Pinned> pins) mutable {
+    if (!request->take_one && !request->take_all) return;
+    const std::thread::id sleeper =
+        request->take_one ? request->take_one.sleeper() : request->take_all.sleeper();
     result.ready_at = Clock::now();
     const Error failure = result.error;
-    const std::thread::id sleeper = callback.sleeper();
-    service.deliver(detail::Waking(sleeper,
-                                   [callback = std::move(callback), result = std::move(result),
-                                    pins = std::move(pins)]() mutable {
-                                     callback(std::move(result), std::move(pins));
-                                   }),
-                    failure);
+    request->result = std::move(result);
+    request->pins = std::move(pins);
+    service.deliver(
+        detail::Waking(sleeper, [request = std::move(request)] { request->call_back(); }), failure);
   };
   const Rank size = service.channel().size();
   for (const BlockName& block : blocks) {
@@ -35,7 +50,26 @@ void start_get(Service& service, Machine& machine, GetId id, std::span<const Blo
     const std::string cause = fmt::format("there is no rank {} in a job of {}", block.owner, size);
     return done(store::failure_of_get(block, {ErrorCode::invalid_argument, cause}), {});
   }
-  machine.gets().start(id, blocks, options.priority, std::move(done), sent_ask);
+  machine.gets().start(id, blocks, priority, std::move(done), sent_ask);
+}
+
+GetId post_get(Service& service, Request request, GetOptions options) {
+  const GetId id{service.next_number()};
+  // The C interface passes the address of a plain integer.
+  if (options.id != nullptr) std::memcpy(options.id, &id, sizeof id);
+  const Channel& channel = service.channel();
+  const BlockName lone =
+      request.blocks.size() == 1 ? request.blocks.front() : BlockName{channel.rank()};
+  auto start = [&service, id, request = std::make_unique<Request>(std::move(request)),
+                priority = options.priority](Machine& machine, std::uint64_t sent_ask = 0) mutable {
+    start_get(service, machine, id, std::move(request), priority, sent_ask);
+  };
+  if (lone.owner != channel.rank() && lone.owner < channel.size()) {
+    service.ask_and_post(lone, options.priority, std::move(start));
+  } else {
+    service.post(std::move(start));
+  }
+  return id;
 }
 
 /// Empty if there is nothing wrong.
@@ -97,33 +131,14 @@ void Store::withdraw(BlockKey key) const {
 }
 
 GetId Store::get(Rank owner, BlockKey key, GetCallback callback, GetOptions options) const {
-  if (!callback) return get_all({{owner, key}}, {}, options);
-  const std::thread::id sleeper = callback.sleeper();
-  auto take_one = [callback = std::move(callback)](Completion done,
-                                                   std::vector<Pinned> blocks) mutable {
-    callback(std::move(done), blocks.empty() ? Pinned() : std::move(blocks.front()));
-  };
-  return get_all({{owner, key}}, detail::Waking(sleeper, std::move(take_one)), options);
+  return post_get(*service_, {.blocks = {{owner, key}}, .take_one = std::move(callback)}, options);
 }
 
 GetId Store::get_all(std::vector<BlockName> blocks, GetAllCallback callback,
                      GetOptions options) const {
-  const GetId id{service_->next_number()};
-  // The C interface passes the address of a plain integer.
-  if (options.id != nullptr) std::memcpy(options.id, &id, sizeof id);
-  const Channel& channel = service_->channel();
-  const BlockName lone = blocks.size() == 1 ? blocks.front() : BlockName{channel.rank()};
-  auto start = [&service = *service_, id, blocks = std::move(blocks),
-                callback = std::move(callback),
-                options](Machine& machine, std::uint64_t sent_ask = 0) mutable {
-    start_get(service, machine, id, blocks, std::move(callback), options, sent_ask);
-  };
-  if (lone.owner != channel.rank() && lone.owner < channel.size()) {
-    service_->ask_and_post(lone, options.priority, std::move(start));
-  } else {
-    service_->post(std::move(start));
-  }
-  return id;
+  return post_get(*service_,
+                  {.blocks = {blocks.begin(), blocks.end()}, .take_all = std::move(callback)},
+                  options);
 }
 
 void Store::cancel(GetId get) const {

@@ -29,10 +29,14 @@ class Forgeries {
     if (choice < 1) return publish(machine);
     if (choice < 3) return get(machine);
     if (choice < 5) return network_->run_for(script_.pick<sim::Duration>({100us, 1ms, 10ms, 1s}));
-    const Header header = encode(some_message());
     std::string message;
-    wire::append(message, wire::bytes_of(header));
-    message.resize(script_.pick({sizeof header, sizeof header, sizeof header + 100}));
+    for (unsigned left = 1 + script_.below(2); left > 0; --left) {
+      Header header = encode(some_message());
+      const std::uint32_t payload_bytes = script_.pick({0U, 0U, 100U});
+      header.payload_bytes = script_.mostly(payload_bytes);
+      wire::append(message, wire::bytes_of(header));
+      message.resize(message.size() + payload_bytes);
+    }
     if (!machine.end())
       machine.handle_message(script_.below(ranks), std::as_bytes(std::span(message)));
   }
@@ -93,7 +97,6 @@ class Forgeries {
 /// The input is a script of publishes, gets and forged messages among three stores. Once those have
 /// closed, every get must have ended and every block been released.
 extern "C" int LLVMFuzzerTestOneInput(const std::byte* data, std::size_t size) {
-  landfall::store::decode({data, size});
   landfall::store::Forgeries({data, size}).play();
   return 0;
 }

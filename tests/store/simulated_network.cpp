@@ -55,6 +55,7 @@ class SimulatedNetwork::Process final : public store::Host {
     network_.after(network_.latency(),
                    [bytes, done = std::move(done)]() mutable { done(wire::checksum(bytes)); });
   }
+  std::uint64_t next_number() override { return ++last_number_; }
   void defer(Function<void()> step) override { network_.after({}, std::move(step)); }
   void after(Clock::duration delay, Function<void()> step) override {
     network_.after(delay, std::move(step));
@@ -77,6 +78,7 @@ class SimulatedNetwork::Process final : public store::Host {
   }
 
   SimulatedNetwork& network_;
+  std::uint64_t last_number_ = 0;
 };
 
 SimulatedNetwork::SimulatedNetwork(sim::Random& random, Rank size, Rank ranks_on_a_host)

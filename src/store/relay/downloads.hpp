@@ -44,6 +44,7 @@ class Downloads {
   /// The channel has ended. Fails and drops every edition.
   void clear(const Error& error);
 
+  [[nodiscard]] bool is_idle() const { return downloads_.empty(); }
   void add_to(StoreSnapshot& snapshot) const;
 
  private:

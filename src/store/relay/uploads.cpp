@@ -131,8 +131,8 @@ void Uploads::advance(Upload& upload) {
 /// The block stays pinned until that has arrived, since its release may let the program close.
 void Uploads::confirm(const Upload& upload, Rank rank) {
   peers_.tell(rank,
-              Verdict{.fetch = {upload.edition, upload.fetchers.at(rank).id}, .is_complete = 1}, {},
-              [block = upload.block](const Completion&) {});
+              Verdict{.fetch = {upload.edition, upload.fetchers.at(rank).id}, .is_complete = 1},
+              [block = upload.block] {});
 }
 
 /// Any rank may be a relay for the most urgent one, so all of a block's transfers have its
@@ -157,6 +157,7 @@ void Uploads::begin(Upload& upload, const Swarm::Transfer& transfer) {
                    .feeder = transfer.feeder,
                    .checksum = is_relayed ? upload.checksums[transfer.chunk] : 0});
   if (is_relayed) return;
+  peers_.flush(transfer.receiver);  // Or the chunk would come before its receive.
   const ConstBuffer chunk =
       chunk_of(upload.block.as<std::byte>(), transfer.chunk, upload.swarm.is_cached());
   ++sending_[upload.edition.version];

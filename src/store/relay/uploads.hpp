@@ -33,6 +33,9 @@ class Uploads {
   void handle_loss(Rank rank);
   /// The channel has ended.
   void clear();
+  [[nodiscard]] bool is_idle() const {
+    return offered_.empty() && uploads_.empty() && sending_.empty();
+  }
 
  private:
   struct Fetcher {
