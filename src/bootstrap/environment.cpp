@@ -353,6 +353,7 @@ Options read_environment(Options options, Place place) {
   read({"LANDFALL_RECOVERS"}, options.recovers);
   read({"LANDFALL_INTERFACE"}, options.interface);
   read({"LANDFALL_CONGESTION_CONTROL"}, options.congestion_control);
+  read({"LANDFALL_RACK"}, options.rack);
   read({"LANDFALL_JOIN_TIMEOUT"}, options.join_timeout);
   options.peer_timeout = peer_timeout_from_environment();
   read({"LANDFALL_WARN_AFTER"}, options.warn_after);

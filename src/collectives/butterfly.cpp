@@ -1,6 +1,8 @@
 #include "collectives/butterfly.hpp"
 
 #include <algorithm>
+#include <map>
+#include <numeric>
 #include <span>
 
 namespace landfall::collectives {
@@ -90,10 +92,11 @@ Seating connect(Butterfly::Level& level, const Seating& group, Rank self) {
 
 }  // namespace
 
-Butterfly::Butterfly(std::vector<Rank> members, Rank self)
+Butterfly::Butterfly(std::vector<Rank> members, Rank self, std::span<const std::size_t> order)
     : members_(std::move(members)), owners_(interleaved({0, members_.size()})) {
   Seating seating{.ranks = {}, .cuts = {0}};
-  for (const std::size_t owner : owners_) {
+  for (std::size_t& owner : owners_) {
+    if (!order.empty()) owner = order[owner];
     seating.ranks.push_back(members_[owner]);
     seating.cuts.push_back(seating.cuts.back() + units_per_block);
   }
@@ -104,6 +107,21 @@ Butterfly::Butterfly(std::vector<Rank> members, Rank self)
     group = level.parts[level.own_part];
   }
   std::ranges::reverse(levels_);
+}
+
+std::vector<std::size_t> order_by_site(std::span<const detail::Site> sites) {
+  std::map<std::uint32_t, std::size_t> first_in_rack;
+  std::map<detail::Site, std::size_t> first_on_host;
+  std::vector<std::pair<std::size_t, std::size_t>> firsts;
+  for (const detail::Site& site : sites) {
+    firsts.emplace_back(first_in_rack.try_emplace(site.rack, firsts.size()).first->second,
+                        first_on_host.try_emplace(site, firsts.size()).first->second);
+  }
+  if (std::ranges::is_sorted(firsts)) return {};
+  std::vector<std::size_t> order(sites.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](std::size_t member) { return firsts[member]; });
+  return order;
 }
 
 }  // namespace landfall::collectives

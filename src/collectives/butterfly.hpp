@@ -2,10 +2,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "collectives/tree.hpp"
 #include "landfall/types.hpp"
+#include "node/site.hpp"
 
 namespace landfall::collectives {
 
@@ -51,8 +53,8 @@ class Butterfly {
     std::vector<Transfer> given;
   };
 
-  /// `members` is sorted and holds `self`.
-  Butterfly(std::vector<Rank> members, Rank self);
+  /// `members` is sorted and holds `self`. An `order` of their indices replaces rank order.
+  Butterfly(std::vector<Rank> members, Rank self, std::span<const std::size_t> order = {});
 
   [[nodiscard]] const std::vector<Rank>& members() const { return members_; }
   /// From the bottom up.
@@ -65,5 +67,9 @@ class Butterfly {
   std::vector<std::size_t> owners_;
   std::vector<Level> levels_;
 };
+
+/// The members' indices, with those of each host together, and the hosts of each rack. Most bytes
+/// move at the lowest levels, and in this order those stay near. Empty if rank order is like that.
+std::vector<std::size_t> order_by_site(std::span<const detail::Site> sites);
 
 }  // namespace landfall::collectives

@@ -24,12 +24,19 @@ Exchange::Exchange(Setting setting, std::shared_ptr<const Seat> seat, Request re
   if (carries_values && seat_->members().size() > 1) carried_ = request_.values;
   if (request_.kind == Kind::all_gather && !carried_.empty())
     block_offsets_ = request_.block_offsets();
+  if (!carries_values) {
+    sites_.resize(seat_->members().size());
+    sites_[seat_->index] = detail::site_of(channel());
+    carried_ = std::as_writable_bytes(std::span(sites_));
+    for (std::size_t member = 0; member <= sites_.size(); ++member)
+      block_offsets_.push_back(member * sizeof(detail::Site));
+  }
   std::size_t slots = 1;
   for (const Rounds::Round& round : seat_->rounds.all()) {
     states_.push_back({.first_slot = slots, .missing = round.operands.size()});
     slots += round.operands.size();
   }
-  slots_.make_room(slots, carried_.size(), request_.combiner.element_bytes);
+  slots_.make_room(slots, carried_.size(), sites_.empty() ? request_.combiner.element_bytes : 1);
   signatures_.resize(slots);
   sends_.reserve(slots);
 }
@@ -96,8 +103,8 @@ void Exchange::end_round_if_due() {
   if (is_unchanged || carried_.empty()) return next();
   const std::size_t operands = round.operands.size();
   work_then(
-      operands > 1 && request_.combines() ? place_to_combine(operands * carried_.size())
-                                          : Where::here,
+      operands > 1 && combines_carried() ? place_to_combine(operands * carried_.size())
+                                         : Where::here,
       [this, &round, first_slot] {
         merge(round, first_slot);
         return true;
@@ -110,7 +117,7 @@ void Exchange::merge(const Rounds::Round& round, std::size_t first_slot) {
   for (std::size_t index = 0; index < round.operands.size(); ++index) {
     const auto [source, group] = round.operands[index];
     const std::size_t slot = source == seat_->index ? own_slot_ : first_slot + index;
-    if (index > 0 && request_.combines()) {
+    if (index > 0 && combines_carried()) {
       combine(slots_[first_slot], slots_[slot]);
     } else if (slot != first_slot) {
       std::ranges::copy(values_in(slot, group), values_in(first_slot, group).begin());
@@ -124,8 +131,14 @@ std::span<std::byte> Exchange::values_in(std::size_t slot, Group group) const {
   return slots_[slot].subspan(offset, block_offsets_[group.end()] - offset);
 }
 
+std::vector<detail::Site> Exchange::gathered_sites() const {
+  std::vector<detail::Site> sites(sites_.size());
+  std::ranges::copy(slots_[own_slot_], std::as_writable_bytes(std::span(sites)).begin());
+  return sites;
+}
+
 void Exchange::hand_over() {
-  if (!is_agreed() || carried_.empty()) return;
+  if (!is_agreed() || carried_.empty() || !sites_.empty()) return;
   work_then(
       detail::is_resident(channel(), carried_) ? Where::here : Where::aside,
       [this] { return memory::write_guarded(carried_, slots_[own_slot_]); }, [] {});

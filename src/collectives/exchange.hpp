@@ -27,6 +27,7 @@ struct Seat {
 /// travels with them, as a copy.
 class Exchange : public Folding {
  public:
+  /// Unless it `carries_values`, it gathers the members' sites in their place.
   Exchange(Setting setting, std::shared_ptr<const Seat> seat, Request request,
            bool carries_values = true);
 
@@ -38,6 +39,8 @@ class Exchange : public Folding {
   /// Whether all members have passed the same arguments.
   [[nodiscard]] bool is_agreed() const { return round_ == states_.size(); }
   virtual void handle_agreement() {}
+  /// Of each member. Call it once they have agreed.
+  [[nodiscard]] std::vector<detail::Site> gathered_sites() const;
 
   const std::shared_ptr<const Seat> seat_;
 
@@ -59,9 +62,11 @@ class Exchange : public Folding {
   void start_round();
   void end_round_if_due();
   void merge(const Rounds::Round& round, std::size_t first_slot);
+  [[nodiscard]] bool combines_carried() const { return request_.combines() && sites_.empty(); }
   /// What `group` has in `slot`: all values, or in an all-gather its blocks.
   [[nodiscard]] std::span<std::byte> values_in(std::size_t slot, Group group) const;
 
+  std::vector<detail::Site> sites_;  ///< Only this member's is filled in.
   std::span<std::byte> carried_;
   std::vector<std::size_t> block_offsets_;
   Slots slots_;

@@ -1,5 +1,7 @@
 #include "collectives/pipeline.hpp"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <array>
 #include <vector>
@@ -58,6 +60,17 @@ class Segment {
     }
   }
 
+  /// The same blocks with the same owners, in the order of another butterfly.
+  [[nodiscard]] Segment rearranged(const Butterfly& from, const Butterfly& to) const {
+    std::vector<Piece> by_owner(blocks_.size());
+    for (std::size_t place = 0; place < blocks_.size(); ++place)
+      by_owner[from.owners()[place]] = blocks_[place];
+    Segment other = *this;
+    for (std::size_t place = 0; place < blocks_.size(); ++place)
+      other.blocks_[place] = by_owner[to.owners()[place]];
+    return other;
+  }
+
   template <typename Buffer = MutableBuffer>
   [[nodiscard]] std::vector<Buffer> pieces_of(Butterfly::Slice slice) const {
     std::vector<Buffer> pieces;
@@ -95,6 +108,10 @@ class Segment {
 /// A segment's trip is a series of steps: one to reduce at each level going up, and one to gather
 /// at each level coming down. The opening exchange runs beside the first one, and nothing is
 /// combined before it has shown that the members agree.
+///
+/// That exchange also tells where the members are. If ranks were dealt to their hosts in turn, what
+/// begins after it uses a butterfly that keeps neighbours together. But the way up stays in rank
+/// order wherever that could change a bit of the result.
 class Pipeline final : public Exchange {
  public:
   Pipeline(Setting setting, std::shared_ptr<const Seat> seat, Request request)
@@ -103,10 +120,16 @@ class Pipeline final : public Exchange {
   }
 
  private:
+  struct Way {
+    const Butterfly* butterfly = nullptr;
+    Segment segment;
+  };
   /// Takes every `lane_count`th segment, one after the other.
   struct Lane {
     std::size_t index = 0;  ///< Of its segment.
-    Segment segment;
+    Way up;
+    Way down;
+    std::size_t lent = 0;  ///< Sends on the way up that have yet to let go of their bytes.
     std::size_t step = 0;
     std::array<std::size_t, 2 * Butterfly::max_levels> missing{};  ///< Messages, by step.
     std::array<Slots, Butterfly::max_levels> operands;             ///< By step, and then by part.
@@ -118,9 +141,14 @@ class Pipeline final : public Exchange {
   [[nodiscard]] std::size_t mirror_of(std::size_t step) const {
     return 2 * level_count_ - 1 - step;
   }
-  [[nodiscard]] const Level& level_of(std::size_t step) const {
-    return seat_->butterfly.levels()[std::min(step, mirror_of(step))];
+  [[nodiscard]] const Way& way_of(const Lane& lane, std::size_t step) const {
+    return reduces_at(step) ? lane.up : lane.down;
   }
+  [[nodiscard]] const Level& level_of(const Lane& lane, std::size_t step) const {
+    return way_of(lane, step).butterfly->levels()[std::min(step, mirror_of(step))];
+  }
+  [[nodiscard]] bool comes_back() const { return first_step_ == 0 && end_step_ > level_count_; }
+  [[nodiscard]] const Butterfly& nearest() const { return by_site_ ? *by_site_ : seat_->butterfly; }
   /// Two members meet at only one level.
   [[nodiscard]] Tag tag_of(const Lane& lane, std::size_t step) const {
     return tags()[tags_used + lane.index % lane_count * 2 + (reduces_at(step) ? 0 : 1)];
@@ -133,28 +161,70 @@ class Pipeline final : public Exchange {
   }
 
   void handle_agreement() override {
+    if (const std::vector<std::size_t> order = order_by_site(gathered_sites()); !order.empty())
+      by_site_.emplace(seat_->members(), channel().rank(), order);
+    for (Lane& lane : lanes_) {
+      if (comes_back()) plan_way_down(lane);
+    }
+    for (Function<void()>& returned : std::exchange(returned_early_, {})) returned();
     for (Lane& lane : lanes_) proceed(lane);
   }
 
   void load(Lane& lane, std::size_t index) {
     lane.index = index;
     if (index >= segment_count_) return;
-    lane.segment = Segment(request_, seat_->butterfly, index, segment_count_);
+    const Butterfly& butterfly = request_.takes_any_order() ? nearest() : seat_->butterfly;
+    lane.up = {&butterfly, Segment(request_, butterfly, index, segment_count_)};
     lane.step = first_step_;
-    for (std::size_t step = first_step_; step < end_step_; ++step) {
-      const Level& level = level_of(step);
-      if (reduces_at(step)) {
-        lane.operands[step].make_room(level.parts.size(), lane.segment.size_of(level.kept),
-                                      request_.combiner.element_bytes);
-      }
-      for (const Transfer& transfer : reduces_at(step) ? level.taken : level.given) {
-        if (lane.segment.size_of(transfer.slice) == 0) continue;
+    for (std::size_t step = first_step_; step < level_count_; ++step) {
+      const Level& level = level_of(lane, step);
+      const Segment& segment = lane.up.segment;
+      lane.operands[step].make_room(level.parts.size(), segment.size_of(level.kept),
+                                    request_.combiner.element_bytes);
+      for (const Transfer& transfer : level.given) lane.lent += segment.size_of(transfer.slice) > 0;
+      for (const Transfer& transfer : level.taken) {
+        if (segment.size_of(transfer.slice) == 0) continue;
         ++lane.missing[step];
-        if (reduces_at(step)) receive_operand(lane, step, transfer);
-        if (!request_.combines()) receive_result(lane, step, transfer);
+        receive_operand(lane, step, transfer);
       }
     }
+    if (!request_.combines() || (comes_back() && is_agreed())) plan_way_down(lane);
+    if (!request_.combines()) receive_all_results(lane);
     send_slices(lane);
+  }
+
+  void plan_way_down(Lane& lane) {
+    lane.down = {&nearest(), lane.up.segment.rearranged(*lane.up.butterfly, nearest())};
+    for_each_result(lane, [&](std::size_t step, const Transfer&) { ++lane.missing[step]; });
+  }
+
+  void for_each_result(const Lane& lane,
+                       absl::FunctionRef<void(std::size_t, const Transfer&)> visit) const {
+    for (std::size_t step = level_count_; step < end_step_; ++step) {
+      for (const Transfer& transfer : level_of(lane, step).given) {
+        if (lane.down.segment.size_of(transfer.slice) > 0) visit(step, transfer);
+      }
+    }
+  }
+
+  void receive_all_results(Lane& lane) {
+    for_each_result(lane, [&](std::size_t step, const Transfer& transfer) {
+      receive_result(lane, step, transfer);
+    });
+  }
+
+  /// In an allreduce the result comes back to the same bytes, once the send has let go of them. On
+  /// another way down, it comes in other slices.
+  void handle_returned(Lane& lane, std::size_t step, const Transfer& transfer) {
+    if (!is_agreed()) {
+      returned_early_.emplace_back(
+          [this, &lane, step, &transfer] { handle_returned(lane, step, transfer); });
+      return;
+    }
+    --lane.lent;
+    if (lane.up.butterfly == lane.down.butterfly)
+      return receive_result(lane, mirror_of(step), transfer);
+    if (lane.lent == 0) receive_all_results(lane);
   }
 
   auto counted(Lane& lane, std::size_t step) {
@@ -166,26 +236,24 @@ class Pipeline final : public Exchange {
 
   void receive_operand(Lane& lane, std::size_t step, const Transfer& transfer) {
     const Piece place = lane.operands[step][transfer.part].subspan(
-        lane.segment.size_of({level_of(step).kept.first, transfer.slice.first}),
-        lane.segment.size_of(transfer.slice));
+        lane.up.segment.size_of({level_of(lane, step).kept.first, transfer.slice.first}),
+        lane.up.segment.size_of(transfer.slice));
     receive(transfer.peer, tag_of(lane, step), {place}, counted(lane, step));
   }
 
   void receive_result(Lane& lane, std::size_t step, const Transfer& transfer) {
-    receive(transfer.peer, tag_of(lane, step), lane.segment.pieces_of(transfer.slice),
+    receive(transfer.peer, tag_of(lane, step), lane.down.segment.pieces_of(transfer.slice),
             counted(lane, step));
   }
 
   void send_slices(Lane& lane) {
     const std::size_t step = lane.step;
-    const Level& level = level_of(step);
+    const Level& level = level_of(lane, step);
     for (const Transfer& transfer : reduces_at(step) ? level.given : level.taken) {
-      const auto pieces = lane.segment.pieces_of<ConstBuffer>(transfer.slice);
+      const auto pieces = way_of(lane, step).segment.pieces_of<ConstBuffer>(transfer.slice);
       if (pieces.empty()) continue;
-      // In an allreduce the result comes back to the same bytes, once the send has let go of them.
-      const bool comes_back = reduces_at(step) && end_step_ > level_count_;
-      send(transfer.peer, tag_of(lane, step), pieces, [this, &lane, step, &transfer, comes_back] {
-        if (comes_back) receive_result(lane, mirror_of(step), transfer);
+      send(transfer.peer, tag_of(lane, step), pieces, [this, &lane, step, &transfer] {
+        if (reduces_at(step) && comes_back()) handle_returned(lane, step, transfer);
       });
     }
   }
@@ -214,9 +282,9 @@ class Pipeline final : public Exchange {
   }
 
   bool combine_slice(const Lane& lane) {
-    const Level& level = level_of(lane.step);
+    const Level& level = level_of(lane, lane.step);
     const Slots& operands = lane.operands[lane.step];
-    const std::vector<MutableBuffer> pieces = lane.segment.pieces_of(level.kept);
+    const std::vector<MutableBuffer> pieces = lane.up.segment.pieces_of(level.kept);
     const auto copy_pieces = [&](auto copy, Piece slot) {
       return std::ranges::all_of(pieces, [&](const MutableBuffer& piece) {
         const std::size_t size = piece.bytes().size();
@@ -236,6 +304,8 @@ class Pipeline final : public Exchange {
   const std::size_t segment_count_ =
       1 + (request_.values.size() - 1) / segment_bytes_for(seat_->members().size());
   std::vector<Lane> lanes_;
+  std::optional<Butterfly> by_site_;
+  std::vector<Function<void()>> returned_early_;  ///< Before the way down was known.
 };
 
 }  // namespace

@@ -40,6 +40,14 @@ std::string fault_in(std::span<const std::byte> buffer) {
   return fmt::format("the largest buffer has {} bytes", max_message_bytes);
 }
 
+bool Request::takes_any_order() const {
+  // Even a minimum of floating-point numbers has a choice, between zeros and between NaNs.
+  const auto is_of = [this]<typename T>(T) {
+    return combiner.identity >> 8U == Combiner::identity_of_type<T>() >> 8U;
+  };
+  return !combines() || (combiner.is_built_in() && (is_of(0) || is_of(0U)));
+}
+
 std::string Request::fault(std::size_t members) const {
   if (combines() && !combiner.combine) return "there is no function to combine values with";
   if (combines() && combiner.identity == 0 && !values.empty()) {

@@ -43,6 +43,8 @@ struct Request {
   }
   [[nodiscard]] bool calls_the_program() const { return combines() && !combiner.is_built_in(); }
   [[nodiscard]] bool needs_a_worker() const { return calls_the_program() && !combiner.at_once; }
+  /// Whether the result has the same bits in whichever order the members are taken.
+  [[nodiscard]] bool takes_any_order() const;
 
   /// What is wrong with it, or nothing.
   [[nodiscard]] std::string fault(std::size_t members) const;

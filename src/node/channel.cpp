@@ -277,8 +277,10 @@ Clock::duration warn_after_of(const Channel& channel) {
   return Inside::core_of(channel)->warn_after;
 }
 
-std::uint64_t host_of(const Channel& channel) {
-  return wire::checksum(std::as_bytes(std::span(Inside::core_of(channel)->endpoint.address)));
+Site site_of(const Channel& channel) {
+  const Core& core = *Inside::core_of(channel);
+  return {.rack = wire::checksum(std::as_bytes(std::span(core.rack))),
+          .host = wire::checksum(std::as_bytes(std::span(core.endpoint.address)))};
 }
 
 std::shared_ptr<void>& store_state_of(const Channel& channel) {

@@ -202,6 +202,7 @@ Core::Core(const Options& options, bootstrap::Membership membership, ReadyQueue&
       size(static_cast<Rank>(membership.roster.size())),
       generation(membership.roster[rank].generation),
       endpoint(membership.roster[rank].endpoint),
+      rack(membership.rack),
       warn_after(options.warn_after),
       users_queue(queue),
       queue(scheduling::watched_if_needed(queue.shared_state())),

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "landfall/channel.hpp"
+#include "node/site.hpp"
 
 namespace landfall::net {
 class Command;
@@ -87,8 +88,8 @@ void set_listed(const Channel& channel, std::shared_ptr<const protocol::OtherWai
 bool has_session_with(const Channel& channel, Rank rank);
 void log_warning(const Channel& channel, std::string text);
 Clock::duration warn_after_of(const Channel& channel);
-/// The same for the ranks that listen on one address.
-std::uint64_t host_of(const Channel& channel);
+/// Where this rank is.
+Site site_of(const Channel& channel);
 /// What all the stores of one node share.
 std::shared_ptr<void>& store_state_of(const Channel& channel);
 /// What `Sources::any()` stands for now. It is that itself unless a view has left a rank out.

@@ -11,6 +11,7 @@
 
 #include "landfall/buffer.hpp"
 #include "landfall/completion.hpp"
+#include "node/site.hpp"
 
 namespace landfall::store {
 
@@ -22,7 +23,7 @@ inline constexpr std::chrono::milliseconds relay_timeout{500};
 struct Identity {
   Rank rank = 0;
   std::uint32_t generation = 0;
-  std::uint64_t host = 0;  ///< The same for the ranks that share an address.
+  detail::Site site{};
 };
 
 /// When a message goes, among those that share a link.

@@ -9,6 +9,7 @@
 #include <variant>
 
 #include "landfall/store.hpp"
+#include "node/site.hpp"
 
 // What the stores of a job say to each other. docs/design/store.md shows the exchanges.
 
@@ -58,7 +59,7 @@ struct FetchName {
 /// To the owner: this rank has a buffer for the block.
 struct Join {
   FetchName fetch;
-  std::uint64_t host;
+  detail::Site site;
   std::int32_t priority;
   std::uint32_t is_cached;  ///< The rank will keep the block, and can feed later ones.
 };

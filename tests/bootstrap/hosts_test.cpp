@@ -26,6 +26,12 @@ std::string as_utf16(std::string_view ascii) {
   return bytes;
 }
 
+TEST(ParseHosts, ReadsRacks) {
+  const Slots expected{{.host = "n1", .rack = "A"}, {.host = "n2", .rack = "A"}, {.host = "n3"}};
+  for (const char* text : {"n[1-2] rack=A # upstairs\nn3", "Host,Rack\nn1,A\nn2,\"A\"\nn3,"})
+    EXPECT_EQ(parse_hosts(text, "hosts"), expected) << text;
+}
+
 TEST(ParseHosts, ReadsTheSameHoweverTheFileWasSaved) {
   const Slots expected{{"n1", 7000}, {"n1", 7001}, {"fd00::2", 7000}, {"10.0.0.3", 0}};
   for (const std::string& text : std::vector<std::string>{

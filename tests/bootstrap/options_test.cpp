@@ -46,6 +46,7 @@ TEST(Options, ReadsEveryVariable) {
                                         {"LANDFALL_PROGRAM", "coupled model"},
                                         {"LANDFALL_INTERFACE", "ib0"},
                                         {"LANDFALL_CONGESTION_CONTROL", "reno"},
+                                        {"LANDFALL_RACK", "b7"},
                                         {"LANDFALL_PORTS", "7000-7063"},
                                         {"LANDFALL_JOIN_TIMEOUT", "2min"},
                                         {"LANDFALL_PEER_TIMEOUT", "1.5"},
@@ -66,6 +67,7 @@ TEST(Options, ReadsEveryVariable) {
   EXPECT_EQ(options.program, "coupled model");
   EXPECT_EQ(options.interface, "ib0");
   EXPECT_EQ(options.congestion_control, "reno");
+  EXPECT_EQ(options.rack, "b7");
   EXPECT_EQ(options.first_port, 7000);
   EXPECT_EQ(options.last_port, 7063);
   EXPECT_EQ(options.join_timeout, 120s);

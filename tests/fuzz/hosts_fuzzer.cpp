@@ -19,6 +19,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
     auto& [host, port, login, rack] = slots[rank];
     if (landfall::bootstrap::says_total(host)) return 0;  // A table refuses such a name.
     login.clear();                                        // A table has no column for it.
+    rack.clear();  // It may be any text, which would need quotes.
     clean += fmt::format("{},{},{}\n", rank, host, port == 0 ? "" : fmt::to_string(port));
   }
   if (landfall::parse_hosts(clean, "output") != slots) std::abort();

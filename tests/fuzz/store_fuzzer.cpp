@@ -74,7 +74,7 @@ class Forgeries {
     return script_.pick<Control>(
         {Ask{fetch.id, key}, Forget{fetch.id, key},
          Grant{fetch.id, key, edition, script_.mostly(some_size())},
-         AskAgain{script_.mostly(bucket_of(key))}, Join{fetch, flag, priority, flag},
+         AskAgain{script_.mostly(bucket_of(key))}, Join{fetch, {flag, below(2)}, priority, flag},
          Pull{fetch, chunk, priority, below(ranks), 0}, Feed{fetch, chunk, priority},
          Report{fetch, chunk, flag}, Leave{fetch}, Verdict{fetch, flag}, Probe{},
          Urge{fetch, priority}, Hurry{fetch, priority}, Paging{fetch}});

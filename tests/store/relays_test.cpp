@@ -68,7 +68,7 @@ constexpr unsigned chunks = 128;
 std::vector<unsigned> chunks_sent_by(Rank size, Rank ranks_on_a_host) {
   const auto host_of = [&](Rank rank) { return (rank + ranks_on_a_host - 1) / ranks_on_a_host; };
   store::Swarm swarm(0, chunks * mib);
-  for (Rank rank = 1; rank < size; ++rank) swarm.add(rank, host_of(rank));
+  for (Rank rank = 1; rank < size; ++rank) swarm.add(rank, {.host = host_of(rank)});
   for (unsigned chunk = 0; chunk < chunks; ++chunk) swarm.note_checksum(chunk);
   std::vector<unsigned> sent(size);
   for (std::deque<store::Swarm::Transfer> under_way;; under_way.pop_front()) {
@@ -90,11 +90,34 @@ TEST(Swarm, HasABusyOwnerSendOneCopyAndNoRelayMuchMore) {
   }
 }
 
+TEST(Swarm, BringsABlockIntoEachRackAboutOnce) {
+  for (const auto& [size, racks] : {std::pair(16U, 2U), {64, 4}, {512, 16}}) {
+    for (const bool is_cached : {true, false}) {
+      store::Swarm swarm(0, chunks * mib, is_cached);
+      for (Rank rank = 1; rank < size; ++rank) swarm.add(rank, {rank % racks, rank});
+      for (unsigned chunk = 0; chunk < chunks; ++chunk) swarm.note_checksum(chunk);
+      std::vector<unsigned> entered(racks);
+      std::size_t arrived = 0;
+      for (std::deque<store::Swarm::Transfer> under_way;; under_way.pop_front(), ++arrived) {
+        do {
+          std::ranges::copy(swarm.plan(false), std::back_inserter(under_way));
+        } while (!swarm.dismiss().empty());
+        if (under_way.empty()) break;
+        const store::Swarm::Transfer& next = under_way.front();
+        swarm.end_transfer(next.receiver, next.chunk, /*has_arrived=*/true);
+        if (next.feeder % racks != next.receiver % racks) ++entered[next.receiver % racks];
+      }
+      EXPECT_EQ(arrived, (size - 1) * chunks);
+      EXPECT_LE(std::ranges::max(entered), chunks * 5 / 4) << size << ' ' << is_cached;
+    }
+  }
+}
+
 TEST(Swarm, HasEachRankOfASmallMulticastSendItsShareAndThenGo) {
   constexpr unsigned count = 4;
   for (const Rank size : {2, 3, 12, 64}) {
     store::Swarm swarm(0, 384 * kib, /*is_cached=*/false);
-    for (Rank rank = 1; rank < size; ++rank) swarm.add(rank, rank);
+    for (Rank rank = 1; rank < size; ++rank) swarm.add(rank, {.host = rank});
     for (unsigned chunk = 0; chunk < count; ++chunk) swarm.note_checksum(chunk);
     std::vector<unsigned> sent(size);
     std::vector<unsigned> received(size);
@@ -119,6 +142,9 @@ TEST(Swarm, HasATransferUnderWayWhileAnyMemberWantsAChunk) {
   for (unsigned seed = 0; seed < 1000; ++seed) {
     std::mt19937 random(seed);
     const unsigned hosts = 1 + random() % 24;
+    const auto site_of = [&](std::uint32_t host) {
+      return detail::Site{host % (1 + seed % 3), host};
+    };
     const std::size_t bytes = (32 * kib) << (random() % 8);
     store::Swarm swarm(0, bytes, /*is_cached=*/false);
     for (unsigned chunk = 0; seed < 900 && chunk < store::chunk_count(bytes, false); ++chunk)
@@ -127,7 +153,7 @@ TEST(Swarm, HasATransferUnderWayWhileAnyMemberWantsAChunk) {
     std::vector<store::Swarm::Transfer> under_way;
     for (Rank to_join = 1 + random() % 40; to_join > 0 || swarm.size() > 0;) {
       if (to_join > 0 && (under_way.empty() || random() % 2 == 0)) {
-        swarm.add(to_join--, random() % hosts);
+        swarm.add(to_join--, site_of(random() % hosts));
       } else {
         std::swap(under_way[random() % under_way.size()], under_way.back());
         swarm.end_transfer(under_way.back().receiver, under_way.back().chunk, true);
@@ -147,7 +173,7 @@ store::Swarm swarm_with_holders(std::size_t bytes, Rank holders, bool share_a_ho
   for (unsigned chunk = 0; chunk < store::chunk_count(bytes, true); ++chunk)
     swarm.note_checksum(chunk);
   for (Rank rank = 1; rank <= holders + 1; ++rank) {
-    swarm.add(rank, share_a_host ? 0 : rank);
+    swarm.add(rank, {.host = share_a_host ? 0 : rank});
     while (rank <= holders && !swarm.is_whole(rank)) {
       for (const auto& transfer : swarm.plan(false)) swarm.end_transfer(rank, transfer.chunk, true);
     }
@@ -171,7 +197,7 @@ TEST(Swarm, HasTheOwnerSendAChunkThatARelayHasFailedToBring) {
 TEST(Swarm, LetsNoRankWaitForOneThatHasFallenFarBehind) {
   constexpr Rank slow = 2;
   store::Swarm swarm(0, 16 * mib);
-  for (const Rank rank : {Rank{1}, slow}) swarm.add(rank, rank);
+  for (const Rank rank : {Rank{1}, slow}) swarm.add(rank, {.host = rank});
   for (unsigned chunk = 0; chunk < 64; ++chunk) swarm.note_checksum(chunk);
   std::optional<unsigned> slow_chunk;
   for (int turn = 0; turn < 8; ++turn) {
@@ -187,14 +213,14 @@ TEST(Swarm, LetsNoRankWaitForOneThatHasFallenFarBehind) {
 
 TEST(Swarm, DoublesALoneMembersChunksInEachRoundTripAndStillServesANewcomer) {
   store::Swarm swarm(0, 16 * mib);
-  swarm.add(1, 1);
+  swarm.add(1, {.host = 1});
   for (const std::size_t expected : {3, 6, 12}) {
     const auto transfers = swarm.plan(/*owner_has_other_work=*/false);
     EXPECT_EQ(transfers.size(), expected);
     for (const auto& transfer : transfers) swarm.end_transfer(1, transfer.chunk, true);
   }
   EXPECT_EQ(swarm.plan(/*owner_has_other_work=*/false).size(), 24);
-  swarm.add(2, 2);
+  swarm.add(2, {.host = 2});
   EXPECT_THAT(swarm.plan(/*owner_has_other_work=*/false),
               testing::Contains(testing::Field(&store::Swarm::Transfer::receiver, 2)).Times(3));
 }

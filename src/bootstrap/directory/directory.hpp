@@ -36,6 +36,8 @@ class Directory {
 
   /// Empty if ranks pick their own endpoints and publish them.
   [[nodiscard]] virtual std::optional<Assignment> assignment(Rank /*rank*/) const { return {}; }
+  /// Empty unless a hosts file names one.
+  [[nodiscard]] virtual std::string rack_of(Rank /*rank*/) const { return {}; }
   virtual void publish(Rank /*rank*/, const Endpoints& /*endpoints*/) {}
   /// Does not wait for a name server.
   virtual Listing look_up(Rank rank) = 0;

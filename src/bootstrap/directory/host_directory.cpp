@@ -46,6 +46,10 @@ class HostDirectory final : public Directory {
       refuse("{} has room for {} of the job's {} ranks: add lines, or slots=N to a line", source,
              slots_.size(), options.size);
     }
+    // A rank may move to a spare host, which is listed beyond the job's size.
+    for (const HostSlot& slot : slots_) {
+      if (!slot.rack.empty()) racks_.emplace(slot.host, slot.rack);
+    }
     if (role == Role::member || options.size > 1) slots_.resize(options.size);
     if (options.first_port != 0) ports_ = {options.first_port, options.last_port};
     assign_ports(slots_, ports_);
@@ -67,6 +71,11 @@ class HostDirectory final : public Directory {
 
   [[nodiscard]] std::optional<Assignment> assignment(Rank rank) const override {
     return Assignment{literal_address(slots_[rank].host), slots_[rank].port, spare_port(rank)};
+  }
+
+  [[nodiscard]] std::string rack_of(Rank rank) const override {
+    const auto found = racks_.find(slots_[rank].host);
+    return found != racks_.end() ? found->second : "";
   }
 
   Listing look_up(Rank rank) override {
@@ -111,6 +120,7 @@ class HostDirectory final : public Directory {
   Moves moves_;
   std::vector<HostSlot> slots_;
   std::vector<HostSlot> spares_taken_;
+  std::map<std::string, std::string> racks_;  ///< By host.
   wire::Secret key_{};
   Resolver resolver_;
   std::optional<HostMark> mark_;

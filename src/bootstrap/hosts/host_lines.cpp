@@ -18,6 +18,7 @@ namespace {
 Column setting_named(std::string_view name) {
   const std::string key = lower(name);
   if (key == "max_slots" || key == "max-slots") return Column::max_slots;
+  if (key == "rack") return Column::rack;
   return key == "port" ? Column::ssh_port : column_named(key);
 }
 

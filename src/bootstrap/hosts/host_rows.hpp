@@ -13,7 +13,7 @@
 
 namespace landfall::bootstrap {
 
-enum class Column : std::uint8_t { host, port, slots, rank, max_slots, ssh_port, other };
+enum class Column : std::uint8_t { host, port, slots, rank, max_slots, ssh_port, rack, other };
 using Cells = std::vector<std::string_view>;
 using Row = std::array<std::string_view, static_cast<std::size_t>(Column::other) + 1>;
 

@@ -132,6 +132,9 @@ std::optional<Row> Header::read_row(const CsvReader& csv) const {
     const std::string_view value = value_of(cells[i]);
     if (i >= width() && !value.empty() && !follows_hash) refuse("{} is in no column", quote(value));
     follows_hash = follows_hash || hash != std::string_view::npos;
+    // Any text names a rack, so that column tells nothing about the rest of the table.
+    if (i < width() && names_[i] == "rack" && comment.empty())
+      cell_of(row, Column::rack) = trim(cells[i], " \t\n\"'");
     // In a column that is ignored, a # is text, as in "Rack #3".
     if (i >= width() || columns_[i] == Column::other) continue;
     if (!comment.empty()) {

@@ -144,7 +144,7 @@ class SlotTable {
       check_host(host);
       for (std::uint32_t i = 0; i < count; ++i) {
         add_slot({lower(host), static_cast<std::uint16_t>(port == 0 ? 0 : port + i),
-                  login_for(user, host, ssh_port)});
+                  login_for(user, host, ssh_port), std::string(cell_of(row, Column::rack))});
       }
     }
   }

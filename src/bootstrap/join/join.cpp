@@ -235,7 +235,8 @@ Membership join_with(const Options& options, Registry* registry) {
           std::move(roster),
           joiner.revoked_channels,
           rpc.detours(),
-          registry != nullptr ? registry->keeper(joiner) : std::nullopt};
+          registry != nullptr ? registry->keeper(joiner) : std::nullopt,
+          options.rack.empty() ? directory->rack_of(options.rank) : options.rack};
 }
 
 }  // namespace landfall::bootstrap

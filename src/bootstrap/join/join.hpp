@@ -21,6 +21,7 @@ struct Membership {
   std::uint64_t revoked_channels = 0;  ///< How many a replacement has yet to hear of.
   wire::Detours detours{};
   std::optional<wire::Endpoint> keeper{};  ///< See `Registry::keeper`.
+  std::string rack{};
   std::string entries{};           ///< The job's part of the log so far, from `membership::join`.
   bool owes_a_pledge = false;      ///< To a `landfall keeper`. Likewise from there.
   Clock::time_point join_began{};  ///< On the `os::ElapsedClock`. Likewise.

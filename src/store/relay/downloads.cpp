@@ -30,7 +30,7 @@ void Downloads::start(Request request) {
 void Downloads::join(Download& download) {
   download.started_at = host_.now();
   peers_.tell(download.edition.owner, Join{{download.edition, download.id},
-                                           peers_.self().host,
+                                           peers_.self().site,
                                            download.priority,
                                            download.is_cached ? 1U : 0U});
 }

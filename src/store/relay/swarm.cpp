@@ -14,8 +14,9 @@ unsigned window_for(std::size_t chunk_bytes) { return chunk_bytes >= large_chunk
 
 }  // namespace
 
-Swarm::Swarm(Rank owner, std::size_t block_bytes, bool is_cached)
+Swarm::Swarm(Rank owner, std::size_t block_bytes, bool is_cached, std::uint32_t owners_rack)
     : owner_(owner),
+      owners_rack_(owners_rack),
       is_cached_(is_cached),
       all_(all_chunks(chunk_count(block_bytes, is_cached))),
       window_(window_for(block_bytes / all_.count())) {
@@ -26,12 +27,12 @@ Swarm::Swarm(Rank owner, std::size_t block_bytes, bool is_cached)
     share_ = std::max<unsigned>(all_.count() * 3 / 2, window_);
 }
 
-void Swarm::add(Rank rank, std::uint64_t host) {
+void Swarm::add(Rank rank, detail::Site site) {
   remove(rank);
   const auto place = std::ranges::lower_bound(
-      members_, std::pair(host, rank), {},
-      [](const Member& member) { return std::pair(member.host, member.rank); });
-  members_.insert(place, {.host = host, .rank = rank});
+      members_, std::pair(site, rank), {},
+      [](const Member& member) { return std::pair(member.site, member.rank); });
+  members_.insert(place, {.site = site, .rank = rank});
   has_all_changed_ = true;
 }
 
@@ -134,10 +135,11 @@ bool Swarm::plan_one_with(Member& member) {
     const unsigned downloads = receiver.incoming.size() - count_from_owner(receiver);
     if (!may_feed(feeder) || downloads >= window_) return;
     ChunkSet chunks = feeder.held & checksummed_ & wanted_by(receiver) & ~receiver.from_owner;
-    const bool is_remote = feeder.host != receiver.host;
+    const bool is_remote = feeder.site != receiver.site;
     // One that has fallen so far behind probably has a slow link, and would hold up the receiver.
     if (is_remote && 4 * feeder.held.count() < receiver.held.count()) return;
     if (chunks != 0 && is_remote) chunks &= ~supply_on_host_of(receiver);
+    if (feeder.site.rack != receiver.site.rack) chunks &= ~supply_in(receiver.site.rack);
     if (chunks == 0) return;
     const std::tuple cost(is_remote, feeder.uploads + downloads, copies_[rarest_of(chunks)]);
     if (!best || cost < best->cost) best = {cost, &feeder, &receiver, chunks};
@@ -149,6 +151,7 @@ bool Swarm::plan_one_with(Member& member) {
   if (!best) return false;
   ++best->feeder->uploads;
   ++best->feeder->sent;
+  rack_supplies_.erase(best->feeder->site.rack);
   begin_transfer(best->feeder->rank, *best->receiver, best->chunks);
   return true;
 }
@@ -170,7 +173,7 @@ bool Swarm::plan_one_from_owner(Repeats allowed) {
   ChunkSet unsent = 0;
   for_each_chunk(all_, [&](unsigned chunk) { unsent[chunk] = copies_[chunk] == 0; });
   struct Choice {
-    std::tuple<bool, unsigned, int> cost;
+    std::tuple<bool, bool, unsigned, int> cost;
     Member* receiver;
     ChunkSet chunks;
   };
@@ -178,6 +181,7 @@ bool Swarm::plan_one_from_owner(Repeats allowed) {
   for (Member& member : members_) {
     const ChunkSet wanted = wanted_by(member);
     ChunkSet chunks = wanted & (unsent | member.from_owner);
+    const bool is_far = member.site.rack != owners_rack_;
     const bool repeats = chunks == 0;
     const unsigned own = count_from_owner(member);
     const unsigned load = repeats ? member.incoming.size() : own;
@@ -185,9 +189,11 @@ bool Swarm::plan_one_from_owner(Repeats allowed) {
     const bool has_room = load < window_ || (is_cached_ && own == 0);
     if (wanted == 0 || !has_room || (repeats && allowed == Repeats::none)) continue;
     if (repeats) chunks = wanted;
-    if (repeats && allowed != Repeats::any && member.from_owner == 0)
+    if (repeats && allowed != Repeats::any && member.from_owner == 0) {
       chunks &= checksummed_ & ~supply_on_host_of(member);
-    const std::tuple cost(repeats, load, -static_cast<int>(member.held.count()));
+      if (is_far) chunks &= ~supply_in(member.site.rack);
+    }
+    const std::tuple cost(repeats, is_far, load, -static_cast<int>(member.held.count()));
     if (chunks != 0 && (!best || cost < best->cost)) best = {cost, &member, chunks};
   }
   if (best) begin_transfer(owner_, *best->receiver, best->chunks);
@@ -220,6 +226,7 @@ void Swarm::recount_supply(Member& member) {
   for_each_chunk(supply & ~member.supply, [this](unsigned chunk) { ++copies_[chunk]; });
   for_each_chunk(member.supply & ~supply, [this](unsigned chunk) { --copies_[chunk]; });
   member.supply = supply;
+  rack_supplies_.erase(member.site.rack);
 }
 
 Swarm::Member* Swarm::find(Rank rank) {
@@ -252,10 +259,26 @@ ChunkSet Swarm::wanted_by(const Member& member) const {
 ChunkSet Swarm::supply_on_host_of(const Member& member) {
   ChunkSet supply = 0;
   for (const Member* const neighbour : neighbours_of(member)) {
-    if (neighbour->host == member.host && !has_sent_its_share(*neighbour))
+    if (neighbour->site == member.site && !has_sent_its_share(*neighbour))
       supply |= neighbour->supply;
   }
   return supply;
+}
+
+/// It leaves out the members that have fallen too far behind to feed other hosts.
+ChunkSet Swarm::supply_in(std::uint32_t rack) {
+  const auto [known, is_new] = rack_supplies_.try_emplace(rack);
+  if (!is_new) return known->second;
+  const auto rack_of = [](const Member& member) { return member.site.rack; };
+  const std::span members(std::ranges::lower_bound(members_, rack, {}, rack_of),
+                          std::ranges::upper_bound(members_, rack, {}, rack_of));
+  std::size_t most_held = 0;
+  for (const Member& member : members) most_held = std::max(most_held, member.held.count());
+  for (const Member& member : members) {
+    if (4 * (member.held.count() + window_) >= most_held && !has_sent_its_share(member))
+      known->second |= member.supply;
+  }
+  return known->second;
 }
 
 unsigned Swarm::rarest_of(ChunkSet chunks) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <array>
@@ -12,11 +13,13 @@ namespace landfall::store {
 
 /// The owner's plan for spreading one block: which rank sends which chunk to which, next.
 ///
-/// Members stand in a ring, ordered by host and rank, and trade with those 1, 3, 9, ... places
-/// away. Each has a few chunks on their way in and a few on their way out, and gets the next only
-/// when one has arrived. So a slow member is given little to do, and no rate has to be measured.
-/// The rarest chunk goes first. The owner sends each chunk once, and more only if it has nothing
-/// else to send.
+/// Members stand in a ring, ordered by rack, host and rank, and trade with those 1, 3, 9, ...
+/// places away. Each has a few chunks on their way in and a few on their way out, and gets the next
+/// only when one has arrived. So a slow member is given little to do, and no rate has to be
+/// measured. The rarest chunk goes first. The owner sends each chunk once, and more only if it has
+/// nothing else to send.
+///
+/// A chunk enters a rack only if no member there has it or is getting it.
 ///
 /// The members of a multicast keep no copy, and feed others only until they are whole. A block of
 /// few chunks would hardly be relayed in that time. So there, each stays to send a *share* of the
@@ -36,10 +39,10 @@ class Swarm {
     bool is_in_stream = false;  ///< To a lone member, outside the owner's window.
   };
 
-  Swarm(Rank owner, std::size_t block_bytes, bool is_cached = true);
+  Swarm(Rank owner, std::size_t block_bytes, bool is_cached = true, std::uint32_t owners_rack = 0);
 
   /// The rank starts with nothing, even if it was a member before.
-  void add(Rank rank, std::uint64_t host);
+  void add(Rank rank, detail::Site site);
   void remove(Rank rank);
   /// Only the owner sends a chunk until its checksum is known.
   void note_checksum(unsigned chunk);
@@ -60,7 +63,7 @@ class Swarm {
 
  private:
   struct Member {
-    std::uint64_t host = 0;
+    detail::Site site;
     Rank rank = 0;
     bool feeds = true;
     unsigned uploads = 0;
@@ -83,6 +86,7 @@ class Swarm {
   }
   [[nodiscard]] bool may_feed(const Member& member) const;
   ChunkSet supply_on_host_of(const Member& member);
+  ChunkSet supply_in(std::uint32_t rack);
   [[nodiscard]] unsigned rarest_of(ChunkSet chunks) const;
 
   void recount_supply(Member& member);
@@ -93,6 +97,7 @@ class Swarm {
   void stream_to(Member& member);
 
   Rank owner_;
+  std::uint32_t owners_rack_;
   bool is_cached_;
   ChunkSet all_;
   unsigned window_;
@@ -100,7 +105,8 @@ class Swarm {
   unsigned sent_by_owner_ = 0;
   ChunkSet checksummed_ = 0;
   std::vector<Member> members_;
-  std::array<unsigned, max_chunks> copies_{};  ///< Among the members' supplies.
+  std::array<unsigned, max_chunks> copies_{};                   ///< Among the members' supplies.
+  absl::flat_hash_map<std::uint32_t, ChunkSet> rack_supplies_;  ///< Those that are up to date.
   unsigned owners_uploads_ = 0;
   unsigned transfers_ = 0;  ///< Under way, and not written off.
   /// Only pairs that include one of these can have become possible since the last plan.

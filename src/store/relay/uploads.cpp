@@ -28,11 +28,13 @@ void Uploads::handle(Rank source, const Join& join) {
 
   Upload& upload =
       uploads_
-          .try_emplace(edition.version,
-                       Upload{edition, block, {edition.owner, block.size(), join.is_cached != 0}})
+          .try_emplace(edition.version, Upload{edition,
+                                               block,
+                                               {edition.owner, block.size(), join.is_cached != 0,
+                                                peers_.self().site.rack}})
           .first->second;
   upload.fetchers[source] = {join.fetch.id, join.priority, peers_.watch(source)};
-  upload.swarm.add(source, join.host);
+  upload.swarm.add(source, join.site);
   upload.has_moved = true;
   active_.insert(edition.version);
   if (upload.swarm.size() > 1 && upload.checksums.empty()) take_checksums(upload);
