@@ -21,7 +21,7 @@ landfall_layer(os landfall_wire Threads::Threads)
 landfall_layer(scheduling landfall_os)
 landfall_layer(memory Threads::Threads absl::function_ref)
 landfall_layer(bootstrap landfall_os absl::strings)
-landfall_layer(membership landfall_bootstrap absl::function_ref)
+landfall_layer(membership landfall_bootstrap absl::flat_hash_map absl::function_ref)
 landfall_layer(report fmt::fmt nlohmann_json::nlohmann_json)
 landfall_layer(protocol landfall_wire landfall_memory Boost::headers absl::flat_hash_map
                absl::node_hash_map absl::inlined_vector absl::function_ref)

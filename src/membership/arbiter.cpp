@@ -1,6 +1,7 @@
 #include "membership/arbiter.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "landfall/view.hpp"
 
@@ -9,21 +10,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// It outlasts a lost SYN, and the readmissions that follow the end of a cut.
+constexpr Clock::duration patience = 1500ms;
+
 bool is_waiting(const wire::ViewReport& report) {
   return report.is_ready || report.is_settling || report.commit;
 }
 
 }  // namespace
-
-Clock::duration busy_report_period(Rank job_size) {
-  return std::max<Clock::duration>(20ms, job_size * 500us);
-}
-
-Clock::duration idle_report_period(Rank job_size) {
-  return std::max<Clock::duration>(1s, job_size * 5ms);
-}
-
-Clock::duration longest_silence(Rank job_size) { return idle_report_period(job_size) + 3s; }
 
 Clock::time_point Arbiter::awake_at(Clock::time_point wall) const {
   constexpr Clock::duration longest_turn = 500ms;
@@ -34,11 +28,6 @@ Clock::time_point Arbiter::advance(Clock::time_point wall) {
   awake_ = awake_at(wall);
   wall_ = wall;
   return awake_;
-}
-
-/// It outlasts a lost SYN, and the readmissions that follow the end of a cut.
-Clock::duration Arbiter::patience() const {
-  return std::max<Clock::duration>(1500ms, 4 * busy_report_period(job_.size()));
 }
 
 const Arbiter::Reporter* Arbiter::reporter_of(Rank rank) const {
@@ -57,12 +46,12 @@ Clock::duration Arbiter::longest_peer_timeout() const {
 
 /// On a long path, a rank may spend the time of two calls between one report and the next.
 bool Arbiter::is_heard(Rank rank, Clock::time_point now) const {
-  const Clock::duration allowance = patience() + reporters_[rank].report.call_ms * 2ms;
+  const Clock::duration allowance = patience + reporters_[rank].report.call_ms * 2ms;
   return reporter_of(rank) != nullptr && now - reporters_[rank].heard_at < allowance;
 }
 
 bool Arbiter::runs(Rank rank, Clock::time_point now) const {
-  return is_heard(rank, now) || now - last_sign_of(rank).value_or(Clock::time_point{}) < patience();
+  return is_heard(rank, now) || now - last_sign_of(rank).value_or(Clock::time_point{}) < patience;
 }
 
 std::optional<Clock::time_point> Arbiter::last_sign_of(Rank rank) const {
@@ -80,8 +69,24 @@ bool Arbiter::hears_half(Clock::time_point now) const {
   return heard_over_silent >= 0;
 }
 
-bool Arbiter::still_means(const wire::ViewReport& report, Rank rank) const {
-  return job_.is_held_since(rank, report.changes);
+const RankSet& Arbiter::held_since(std::uint64_t changes) {
+  const auto [held, is_new] = held_since_.try_emplace(std::min(changes, job_.changes()));
+  for (Rank rank = 0; is_new && rank < job_.size(); ++rank) {
+    if (job_.is_held_since(rank, changes)) held->second.insert(rank);
+  }
+  return held->second;
+}
+
+void Arbiter::forget_the_changed() {
+  if (changes_ == job_.changes()) return;
+  held_since_.clear();
+  const RankSet& same = held_since(std::exchange(changes_, job_.changes()));
+  for (Rank rank = 0; rank < job_.size(); ++rank) {
+    if (reporter_of(rank) == nullptr) gaps_[rank] = {};
+    gaps_[rank].keep_only(same);
+    reporters_[rank].report.closed &= same;
+    reporters_[rank].report.broken &= same;
+  }
 }
 
 Entry Arbiter::entry_for_job(Entry::Kind kind, std::uint64_t number) const {
@@ -94,11 +99,11 @@ Entry Arbiter::entry_for_job(Entry::Kind kind, std::uint64_t number) const {
 /// good.
 void Arbiter::note_return(Rank rank, Clock::time_point now) {
   const Reporter* const reporter = reporter_of(rank);
-  const Clock::duration period = idle_report_period(job_.size());
-  if (reporter == nullptr || is_heard(rank, now - period) || hears_half(now - period)) return;
   // A shorter silence, as from lost reports, has made no rank lose another.
-  if (now - reporter->heard_at < reporter->report.peer_timeout_ms * 1ms) return;
-  if (returned_.insert(rank).second) awaits_returns_until_ = now + longest_silence(job_.size());
+  if (reporter == nullptr || now - reporter->heard_at < reporter->report.peer_timeout_ms * 1ms)
+    return;
+  if (is_heard(rank, now - report_period) || hears_half(now - report_period)) return;
+  if (returned_.insert(rank).second) awaits_returns_until_ = now + longest_silence;
 }
 
 /// An answer counts towards a majority, and may come before the rank's own report.
@@ -114,32 +119,30 @@ void Arbiter::take(const wire::Member& sender, wire::ViewReport report, Clock::t
   Reporter& reporter = reporters_[sender.rank];
   note_return(sender.rank, now);
   if (reporter.life != sender.life) reporter = {.life = sender.life};
-  if (report.unreachable != reporter.report.unreachable) dispute_.note_change();
-  std::map<Rank, Clock::time_point> lost_since;
-  for (const Rank rank : report.unreachable) {
-    const auto earlier = reporter.lost_since.find(rank);
-    const bool goes_on = earlier != reporter.lost_since.end() && still_means(reporter.report, rank);
-    lost_since.emplace_hint(lost_since.end(), rank, goes_on ? earlier->second : now);
+  forget_the_changed();
+  for (RankSet* const list : {&report.unreachable, &report.closed, &report.broken}) {
+    if (!list->empty()) *list &= held_since(report.changes);
   }
+  if (gaps_[sender.rank].note(std::exchange(report.unreachable, {}), now)) dispute_.note_change();
   if (report.is_over) ended_view_ = std::max(ended_view_, report.view);
   const bool still_waits = is_heard(sender.rank, now) && is_waiting(reporter.report);
-  reporter = {sender.life, now, std::move(report), std::move(lost_since),
-              still_waits ? reporter.waits_since : now};
+  reporter = {sender.life, now, std::move(report), still_waits ? reporter.waits_since : now};
 }
 
 std::optional<Entry> Arbiter::decide(Clock::time_point wall, Clock::duration replacement_time) {
   const Clock::time_point now = advance(wall);
+  forget_the_changed();
   if (auto entry = finish_the_closed()) return entry;
   if (auto entry = commit()) return entry;
   if (auto entry = retire_the_crashed()) return entry;
   is_stuck_ = false;
   if (!returned_.empty() && hears_half(now)) returned_.clear();
-  std::vector<Gap> open = gaps();
+  const RankSet open = accused();
   if (now >= awaits_returns_until_) {
     if (auto entry = retire_the_silent(open, now)) return entry;
     if (auto entry = retire_the_unheard(now)) return entry;
   }
-  if (auto entry = settle_dispute(std::move(open), now)) return entry;
+  if (auto entry = settle_dispute(open, now)) return entry;
   if (expects_a_replacement(now, replacement_time) || !are_all_ready(now)) return std::nullopt;
   if (auto entry = retire_for_breaks(now)) return entry;
   return entry_for_job(Entry::Kind::view, job_.view().number + 1);
@@ -160,15 +163,10 @@ std::optional<Entry> Arbiter::commit() const {
 }
 
 std::optional<Entry> Arbiter::finish_the_closed() const {
-  std::vector<bool> has_closed(job_.size());
+  RankSet closed;
+  for (const Reporter& reporter : reporters_) closed |= reporter.report.closed;
   Entry entry{Entry::Kind::finish};
-  for (const Reporter& reporter : reporters_) {
-    for (const Rank rank : reporter.report.closed) {
-      if (!still_means(reporter.report, rank) || has_closed[rank]) continue;
-      has_closed[rank] = true;
-      entry.members.push_back(job_.roster()[rank]);
-    }
-  }
+  for (const Rank rank : closed.ranks()) entry.members.push_back(job_.roster()[rank]);
   return entry.members.empty() ? std::nullopt : std::optional(entry);
 }
 
@@ -184,27 +182,18 @@ std::optional<Entry> Arbiter::retire_the_crashed() {
   return crashed_.empty() ? std::nullopt : std::optional(Entry{Entry::Kind::retire, crashed_});
 }
 
-std::vector<Gap> Arbiter::gaps() const {
-  std::vector<Gap> gaps;
-  for (Rank from = 0; from < job_.size(); ++from) {
-    const Reporter* const reporter = reporter_of(from);
-    if (reporter == nullptr) continue;
-    for (const auto& [to, since] : reporter->lost_since) {
-      if (still_means(reporter->report, to)) gaps.push_back({from, to, since});
-    }
-  }
-  return gaps;
+RankSet Arbiter::accused() const {
+  RankSet accused;
+  for (const Gaps& gaps : gaps_) accused |= gaps.all();
+  return accused;
 }
 
 std::vector<wire::Member> Arbiter::doubts(Clock::time_point wall) const {
-  const Clock::time_point now = awake_at(wall);
-  std::vector<bool> is_doubted(job_.size());
+  // Early enough for the answer to be in before the silence counts.
+  const Clock::time_point soon = awake_at(wall) + patience / 2;
   std::vector<wire::Member> doubts;
-  for (const Gap& gap : gaps()) {
-    // Early enough for the answer to be in before the silence counts.
-    if (is_doubted[gap.to] || is_heard(gap.to, now + patience() / 2)) continue;
-    is_doubted[gap.to] = true;
-    doubts.push_back(job_.roster()[gap.to]);
+  for (const Rank rank : accused().ranks()) {
+    if (job_.is_held(rank) && !is_heard(rank, soon)) doubts.push_back(job_.roster()[rank]);
   }
   return doubts;
 }
@@ -212,41 +201,35 @@ std::vector<wire::Member> Arbiter::doubts(Clock::time_point wall) const {
 /// A process that the keeper cannot reach either could join no view. But its accusers may be the
 /// ones that are cut off. So the silence itself must outlast any hiccup, and half of the job, or
 /// all that the keeper hears, must have lost the process.
-std::optional<Entry> Arbiter::retire_the_silent(std::span<const Gap> gaps,
-                                                Clock::time_point now) const {
-  if (gaps.empty()) return std::nullopt;
-  struct Accusation {
-    Rank accusers = 0;
-    Clock::time_point since = Clock::time_point::max();
-  };
+std::optional<Entry> Arbiter::retire_the_silent(const RankSet& accused, Clock::time_point now) {
+  std::vector<Rank> silent = accused.ranks();
+  std::erase_if(silent, [&](Rank rank) { return runs(rank, now); });
+  std::map<std::uint64_t, Clock::time_point> earlier = std::exchange(accused_since_, {});
+  if (silent.empty()) return std::nullopt;
   // A few that have lost the many may be the ones that are cut off, and only the first to notice.
-  const Clock::duration wait = hears_half(now) ? patience() : 2 * patience();
-  std::vector<Accusation> accusations(job_.size());
-  for (const Gap& gap : gaps) {
-    if (!is_heard(gap.from, now) || reporters_[gap.from].heard_at - gap.since < wait) continue;
-    ++accusations[gap.to].accusers;
-    accusations[gap.to].since = std::min(accusations[gap.to].since, gap.since);
+  const Clock::duration wait = hears_half(now) ? patience : 2 * patience;
+  std::size_t holders = 0;
+  std::vector<const RankSet*> lasting;
+  for (Rank rank = 0; rank < job_.size(); ++rank) {
+    holders += job_.is_held(rank) ? 1 : 0;
+    if (is_heard(rank, now)) lasting.push_back(&gaps_[rank].since(reporters_[rank].heard_at - wait));
   }
+  const std::vector<std::uint32_t> accusers = RankSet::tally(lasting, job_.size());
+  const std::size_t half = (holders + 1) / 2;
   const Clock::duration hiccup = longest_peer_timeout() * 6 / 5 + 1500ms;
-  // In a large job, so much of a silence may be only the time between two reports.
-  const Clock::duration slack =
-      std::max<Clock::duration>(idle_report_period(job_.size()) - 2600ms, 0s);
-  const Roster holders = job_.holders();
-  const std::size_t half = (holders.size() + 1) / 2;
-  const std::size_t heard = std::ranges::count_if(
-      holders, [&](const wire::Member& each) { return is_heard(each.rank, now); });
   Entry entry{Entry::Kind::retire};
-  for (const wire::Member& holder : holders) {
-    const auto [accusers, accused_since] = accusations[holder.rank];
-    if (accusers == 0 || accusers < std::min(half, heard) || runs(holder.rank, now)) continue;
-    // The keeper has called it ever since it was accused.
-    Clock::time_point silent_since = accused_since;
-    if (const auto sign = last_sign_of(holder.rank)) {
-      silent_since = std::clamp(accused_since, *sign, *sign + slack);
-    } else if (accusers >= half) {
-      silent_since = {};  // It fell silent before this keeper's time, as half of the job has seen.
+  for (const Rank rank : silent) {
+    if (accusers[rank] == 0) continue;
+    const wire::Member& holder = job_.roster()[rank];
+    std::optional<Clock::time_point> silent_since = last_sign_of(rank);
+    if (!silent_since) {
+      // The keeper has called it ever since it was accused. But half of the job may have seen it
+      // fall silent before this keeper's time.
+      accused_since_[holder.life] = earlier.try_emplace(holder.life, now - wait).first->second;
+      silent_since = accusers[rank] >= half ? Clock::time_point{} : accused_since_[holder.life];
     }
-    if (now - silent_since >= hiccup) entry.members.push_back(holder);
+    if (accusers[rank] >= std::min(half, lasting.size()) && now - *silent_since >= hiccup)
+      entry.members.push_back(holder);
   }
   return entry.members.empty() ? std::nullopt : std::optional(entry);
 }
@@ -262,17 +245,25 @@ bool Arbiter::have_all_answered() const {
   });
 }
 
-std::optional<Entry> Arbiter::settle_dispute(std::vector<Gap> gaps, Clock::time_point now) {
+std::optional<Entry> Arbiter::settle_dispute(const RankSet& accused, Clock::time_point now) {
   // One that has never reported may be dead, which is none of its accusers' fault.
-  std::erase_if(gaps, [this](const Gap& gap) { return reporter_of(gap.to) == nullptr; });
+  RankSet reporting;
+  for (Rank rank = 0; !accused.empty() && rank < job_.size(); ++rank) {
+    if (reporter_of(rank) != nullptr) reporting.insert(rank);
+  }
+  const bool has_gaps = accused.intersects(reporting);
   const Dispute::Standing standing{
       .now = now,
       .fresh_name = static_cast<std::uint64_t>(wall_.time_since_epoch().count()),
-      .have_all_answered = !gaps.empty() && have_all_answered(),
-      .patience = patience()};
+      .has_gaps = has_gaps,
+      .have_all_answered = has_gaps && have_all_answered(),
+      .patience = patience};
+  const auto choose = [&](Clock::time_point confirmed_since) {
+    return fewest_to_retire(gaps_, reporting, confirmed_since,
+                            [&](Rank rank) { return is_heard(rank, now); });
+  };
   Entry entry{Entry::Kind::retire};
-  for (const Rank rank :
-       dispute_.settle(gaps, job_.size(), standing, [&](Rank each) { return is_heard(each, now); }))
+  for (const Rank rank : dispute_.settle(standing, choose))
     entry.members.push_back(job_.roster()[rank]);
   return entry.members.empty() ? std::nullopt : std::optional(entry);
 }
@@ -286,7 +277,7 @@ std::optional<Entry> Arbiter::retire_the_unheard(Clock::time_point now) {
       awaited_since = std::min(awaited_since, reporters_[rank].waits_since);
   }
   const Clock::duration limit =
-      2 * longest_peer_timeout() + idle_report_period(job_.size()) + patience();
+      2 * longest_peer_timeout() + report_period + patience;
   Entry entry{Entry::Kind::retire};
   for (const wire::Member& holder : now - awaited_since > limit ? job_.holders() : Roster{}) {
     const Reporter* const reporter = reporter_of(holder.rank);
@@ -329,9 +320,7 @@ std::optional<Entry> Arbiter::retire_for_breaks(Clock::time_point now) {
   std::vector<Suspicion::Break> breaks;
   for (Rank from = 0; from < job_.size(); ++from) {
     if (!job_.is_held(from)) continue;
-    for (const Rank to : reporters_[from].report.broken) {
-      if (still_means(reporters_[from].report, to)) breaks.push_back({from, to});
-    }
+    for (const Rank to : reporters_[from].report.broken.ranks()) breaks.push_back({from, to});
   }
   Entry entry{Entry::Kind::retire, suspicion_.judge(job_, breaks, now, longest_peer_timeout() / 2)};
   return entry.members.empty() ? std::nullopt : std::optional(entry);

@@ -13,13 +13,10 @@
 
 namespace landfall::membership {
 
-/// How often a rank reports while it waits for the keeper. A job makes 2,000 calls a second at
-/// most.
-Clock::duration busy_report_period(Rank job_size);
-/// And while its view lasts.
-Clock::duration idle_report_period(Rank job_size);
+/// How often a rank reports while its view lasts, in a job of any size.
+inline constexpr Clock::duration report_period = std::chrono::seconds(1);
 /// Of a rank that reports, and whose last call has timed out.
-Clock::duration longest_silence(Rank job_size);
+inline constexpr Clock::duration longest_silence = report_period + std::chrono::seconds(3);
 
 using MayFinish = std::function<bool(const Job&)>;
 
@@ -66,8 +63,7 @@ class Arbiter {
   struct Reporter {
     std::uint64_t life = 0;
     Clock::time_point heard_at{};
-    wire::ViewReport report{};
-    std::map<Rank, Clock::time_point> lost_since{};
+    wire::ViewReport report{};  ///< Its `unreachable` is in `gaps_`.
     Clock::time_point waits_since{};
   };
 
@@ -88,9 +84,10 @@ class Arbiter {
   /// When it last did either.
   [[nodiscard]] std::optional<Clock::time_point> last_sign_of(Rank rank) const;
   [[nodiscard]] bool hears_half(Clock::time_point now) const;
-  /// Whether `rank` means the same process in that report as it does now.
-  [[nodiscard]] bool still_means(const wire::ViewReport& report, Rank rank) const;
-  [[nodiscard]] Clock::duration patience() const;
+  /// The ranks that have meant their present holders since the job had so many changes.
+  const RankSet& held_since(std::uint64_t changes);
+  /// Leaves only those in the lists of a report.
+  void forget_the_changed();
   [[nodiscard]] Clock::duration longest_peer_timeout() const;
   [[nodiscard]] Entry entry_for_job(Entry::Kind kind, std::uint64_t number) const;
 
@@ -98,11 +95,11 @@ class Arbiter {
   [[nodiscard]] std::optional<Entry> finish_the_closed() const;
   void note_return(Rank rank, Clock::time_point now);
   std::optional<Entry> retire_the_crashed();
-  [[nodiscard]] std::vector<Gap> gaps() const;
-  [[nodiscard]] std::optional<Entry> retire_the_silent(std::span<const Gap> gaps,
-                                                       Clock::time_point now) const;
+  /// All that some rank cannot reach.
+  [[nodiscard]] RankSet accused() const;
+  std::optional<Entry> retire_the_silent(const RankSet& accused, Clock::time_point now);
   [[nodiscard]] bool have_all_answered() const;
-  std::optional<Entry> settle_dispute(std::vector<Gap> gaps, Clock::time_point now);
+  std::optional<Entry> settle_dispute(const RankSet& accused, Clock::time_point now);
   std::optional<Entry> retire_the_unheard(Clock::time_point now);
   bool expects_a_replacement(Clock::time_point now, Clock::duration replacement_time);
   [[nodiscard]] bool are_all_ready(Clock::time_point now) const;
@@ -116,6 +113,11 @@ class Arbiter {
   bool is_stuck_ = false;
   std::uint64_t ended_view_ = 0;
   std::vector<Reporter> reporters_{job_.size()};
+  std::vector<Gaps> gaps_{job_.size()};
+  std::uint64_t changes_ = job_.changes();  ///< Of which those two have been cleared.
+  std::map<std::uint64_t, RankSet> held_since_;
+  /// By life, for silent processes of which this keeper has had no sign.
+  std::map<std::uint64_t, Clock::time_point> accused_since_;
   std::set<Rank> returned_;
   Clock::time_point awaits_returns_until_{};
   std::map<Rank, Vacancy> vacancies_;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "membership/request.hpp"
-
 namespace landfall::membership {
 namespace {
 
@@ -43,85 +41,89 @@ Desk::Seat* Desk::seat_for(const wire::Run& run, Origin origin) {
   return &seats_.try_emplace(run, std::move(seat)).first->second;
 }
 
-Desk::Seat* Desk::seat_for(const wire::Greeting& report) {
+Desk::Seat* Desk::seat_for(const request::Report& report) {
   const auto agrees = [&] {
     const Job* const job = log_.find(report.sender.run);
-    return job != nullptr && job->transcript().begins_with(report.session, report.target_life);
+    return job != nullptr && job->transcript().begins_with(report.length, report.digest);
   };
   return agrees() || (log_.refresh() && agrees()) ? seat_for(report.sender.run) : nullptr;
 }
 
-bool Desk::continues_log(const wire::Greeting& restore) {
+Reply Desk::answer(Request request, Clock::time_point now) {
+  return std::visit([&](auto& each) { return take(std::move(each), now); }, request);
+}
+
+Reply Desk::take(const request::Read& read, Clock::time_point now) {
+  if (read.is_spare) has_spares_until_ = now + time_for_a_spare;
+  std::string entries;
+  for (const Entry& entry : log_.storage().read(read.from)) entries += encode(entry);
+  if (!entries.empty()) log_.refresh();
+  return reply::Entries{std::move(entries), following(now)};
+}
+
+Reply Desk::take(const request::Inquire& inquiry, Clock::time_point now) {
+  const Seat* const seat = seat_for(inquiry.run);
+  Backing backing = seat != nullptr ? seat->mandate.backing(now) : Backing{.changes = 0};
+  backing.dead_holders = seat != nullptr ? seat->mandate.dead_holders() : 0;
+  backing.following = following(now);
+  return backing;
+}
+
+Reply Desk::take(const request::Census& census, Clock::time_point now) {
+  const Seat* const seat = seat_for(census.run);
+  if (seat == nullptr) return reply::Standings{};
+  return reply::Standings{seat->mandate.census(now - census.lately_ms * 1ms)};
+}
+
+Reply Desk::take(const request::Ends& ends, Clock::time_point) {
+  using Kind = request::Ends::Kind;
   log_.refresh();
-  const Job* const job = log_.find(restore.sender.run);
-  if (job == nullptr) return restore.session == 0;
-  return job->transcript().length() == restore.session &&
-         job->transcript().begins_with(restore.session, restore.target_life);
+  for (const wire::Member& process : ends.processes) {
+    ends.kind == Kind::withdrawn ? note_end(process, /*is_to_be_retired=*/true)
+                                 : declare_dead(process, ends.kind == Kind::excused);
+  }
+  return reply::Receipt{};
 }
 
-wire::Letter Desk::answer(const wire::Greeting& greeting, Clock::time_point now) {
-  wire::Letter answer{{.sender = {.life = identity_, .rank = greeting.target_rank},
-                       .job_size = greeting.job_size,
-                       .purpose = greeting.purpose}};
-  const Request request{greeting.is_retry};
-  if (greeting.purpose != wire::Purpose::log) {
-    answer.greeting.verdict = wire::Verdict::wrong_peer;
-  } else if (request == Request::report || request == Request::restore) {
-    answer_rank(greeting, answer, now);
-  } else if (request == Request::stay) {
-    answer.greeting.is_retry = settings_.is_launchers ? 0 : 1;  // Whether it may have a successor.
-  } else if (request == Request::read || request == Request::wait) {
-    if (request == Request::wait) has_spares_until_ = now + time_for_a_spare;
-    for (const Entry& entry : log_.storage().read(greeting.session)) answer.report += encode(entry);
-    if (!answer.report.empty()) log_.refresh();
-    answer.greeting.is_retry = following(now);
-  } else if (request == Request::inquire) {
-    const Seat* const seat = seat_for(greeting.sender.run);
-    const Backing backing = seat != nullptr ? seat->mandate.backing(now) : Backing{.changes = 0};
-    answer.greeting.session = backing.changes;
-    answer.greeting.target_life = seat != nullptr ? seat->mandate.dead_holders() : 0;
-    answer.greeting.is_retry = following(now);
-    answer.enclose(backing.unheard);
-  } else if (request == Request::census) {
-    const Clock::duration lately = std::min<std::uint64_t>(greeting.session, 60'000) * 1ms;
-    if (const Seat* const seat = seat_for(greeting.sender.run))
-      answer.enclose(seat->mandate.census(now - lately));
-  }
-  return answer;
-}
-
-void Desk::answer_rank(const wire::Greeting& greeting, wire::Letter& answer,
-                       Clock::time_point now) {
-  if (Request{greeting.is_retry} == Request::restore) {
-    Delivery& delivery = deliveries_[greeting.sender.run];
-    if (continues_log(greeting) && (delivery.index != greeting.session || now >= delivery.due)) {
-      delivery = {greeting.session, now + time_for_a_delivery};
-      return;
-    }
-  } else if (Seat* const seat = seat_for(greeting)) {
-    seat->mandate.note_told(greeting.sender);
-    const Job& job = seat->arbiter.job();
-    if (seat->arbiter.is_view_over()) answer.greeting.session = job.view().number;
-    // The word itself would be news at every report.
-    if (const auto since = seat->mandate.answered_since(); since && job.holds(greeting.sender))
-      answer.greeting.target_life = (now - *since) / 1ms + 1;
-    wire::KeepersWord word = seat->mandate.word();
-    if (seat->mandate.is_sure() && seat->arbiter.is_stuck())
-      word.standing = wire::KeepersWord::Standing::cut_off;
-    word.round = seat->arbiter.round();
-    if (log_.abort()) word.abort_status = static_cast<std::uint32_t>(log_.abort()->number);
-    wire::append(answer.report, wire::bytes_of(word));
-    answer.report += job.transcript().bytes_from(greeting.session);
-    return;
-  }
-  answer.greeting.verdict = wire::Verdict::lost;
-  if (const Seat* const seat = seat_for(greeting.sender.run)) {
-    const Transcript& own = seat->arbiter.job().transcript();
-    answer.greeting.session = own.length();
-    answer.greeting.target_life = own.digest(own.length());
-    wire::append(answer.report, wire::bytes_of(seat->mandate.word()));
+Reply Desk::take(request::Report report, Clock::time_point now) {
+  const wire::Member& sender = report.sender;
+  Seat* const seat = seat_for(report);
+  if (seat == nullptr) {
+    const Seat* const other = seat_for(sender.run);
+    if (other == nullptr) return reply::Mismatch{identity_};
     note_stranger(now);
+    const Transcript& own = other->arbiter.job().transcript();
+    return reply::Mismatch{identity_, own.length(), own.digest(own.length()),
+                           other->mandate.word()};
   }
+  if (seat->arbiter.job().holds(sender)) {
+    strangers_since_.reset();
+    // The spares of an earlier keeper need a moment to find this one.
+    if (!seat->mandate.is_sure()) has_spares_until_ = now + time_for_a_spare;
+    const bool is_pledge = watching(seat->mandate, [&] {
+      return seat->mandate.take(sender, report.length, report.report, now);
+    });
+    if (is_pledge && report.report.uses_views)
+      seat->arbiter.take(sender, std::move(report.report), now);
+  }
+  return update_for(report, *seat, now);
+}
+
+reply::Update Desk::update_for(const request::Report& report, Seat& seat, Clock::time_point now) {
+  seat.mandate.note_told(report.sender);
+  const Job& job = seat.arbiter.job();
+  reply::Update update{.keeper = identity_,
+                       .word = seat.mandate.word(),
+                       .entries = job.transcript().bytes_from(report.length)};
+  if (seat.arbiter.is_view_over()) update.ended_view = job.view().number;
+  const auto since = seat.mandate.answered_since();
+  if (since && now - *since < 24h && job.holds(report.sender))
+    update.age_of_majority_ms = (now - *since) / 1ms + 1;
+  if (seat.mandate.is_sure() && seat.arbiter.is_stuck())
+    update.word.standing = wire::KeepersWord::Standing::cut_off;
+  update.word.round = seat.arbiter.round();
+  if (log_.abort()) update.word.abort_status = static_cast<std::uint32_t>(log_.abort()->number);
+  return update;
 }
 
 /// A rank whose copy is only longer brings the rest well within this time.
@@ -132,55 +134,20 @@ void Desk::note_stranger(Clock::time_point now) {
   is_obsolete_ = now - *strangers_since_ > time_to_catch_up && following(now) == 0 && !log_.abort();
 }
 
-wire::Letter Desk::notice(const wire::Run& run) const {
-  wire::Letter notice = make_request(Request::notice, 0);
-  notice.greeting.sender.life = identity_;
-  notice.greeting.verdict = wire::Verdict::not_yet;
+reply::Notice Desk::notice(const wire::Run& run) const {
+  using enum reply::Notice::Standing;
   const auto seat = seats_.find(run);
-  if (seat == seats_.end() || !seat->second.mandate.was_sure()) return notice;
-  notice.greeting.verdict = wire::Verdict::lost;
-  if (!seat->second.mandate.is_sure()) return notice;
-  const Job& job = seat->second.arbiter.job();
-  notice.greeting.verdict = wire::Verdict::accepted;
+  if (seat == seats_.end() || !seat->second.mandate.was_sure()) return {identity_, never_sure};
+  if (!seat->second.mandate.is_sure()) return {identity_, sure_no_longer};
   // The ranks that remain have all else that is settled.
-  notice.greeting.session = job.length_at_last_change();
-  notice.greeting.target_life = job.transcript().digest(notice.greeting.session);
-  notice.greeting.sender.endpoint.address = seat->second.mandate.spared_host();
-  notice.greeting.job_size = static_cast<Rank>(job.holders().size());
-  return notice;
-}
-
-void Desk::take(const wire::Letter& call, Clock::time_point now) {
-  const wire::Greeting& greeting = call.greeting;
-  if (greeting.purpose != wire::Purpose::log) return;
-  const Request request{greeting.is_retry};
-  // What was meant for an earlier keeper was decided on that one's log.
-  if (request == Request::offer && greeting.target_life == identity_) {
-    for (const Entry& entry : decode(call.report, "a rank's call"))
-      take_offer(greeting.session, entry, now);
-  } else if (request == Request::declare_dead || request == Request::excuse) {
-    log_.refresh();
-    for (const wire::Member& process : call.enclosed<wire::Member>())
-      declare_dead(process, request == Request::excuse);
-  } else if (request == Request::withdraw) {
-    log_.refresh();
-    for (const wire::Member& process : call.enclosed<wire::Member>())
-      note_end(process, /*is_to_be_retired=*/true);
-  } else if (request == Request::restore) {
-    restore(call);
-  } else if (request == Request::report) {
-    Seat* const seat = seat_for(greeting);
-    auto report = wire::decode_view_report(call.report);
-    if (seat == nullptr || !report || !seat->arbiter.job().holds(greeting.sender)) return;
-    strangers_since_.reset();
-    // The spares of an earlier keeper need a moment to find this one.
-    if (!seat->mandate.is_sure()) has_spares_until_ = now + time_for_a_spare;
-    const bool is_pledge = watching(seat->mandate, [&] {
-      return seat->mandate.take(greeting.sender, greeting.session, *report, now);
-    });
-    if (is_pledge && report->uses_views)
-      seat->arbiter.take(greeting.sender, std::move(*report), now);
-  }
+  const Job& job = seat->second.arbiter.job();
+  const std::uint64_t length = job.length_at_last_change();
+  return {identity_,
+          sure,
+          length,
+          job.transcript().digest(length),
+          seat->second.mandate.spared_host(),
+          static_cast<Rank>(job.holders().size())};
 }
 
 /// Others write to a job folder too, so it may fail.
@@ -193,10 +160,19 @@ bool Desk::store(const Entry& entry) {
   return true;
 }
 
-void Desk::take_offer(std::uint64_t index, const Entry& entry, Clock::time_point now) {
-  if (entry.kind == Entry::Kind::abort) note_abort(entry);
+Reply Desk::take(const request::Offer& offer, Clock::time_point now) {
+  const std::vector<Entry> entries = decode(offer.entry, "a rank's offer");
+  // What was meant for an earlier keeper was decided on that one's log.
+  if (entries.size() != 1 || offer.keeper != identity_)
+    return reply::Receipt{.is_refused = true};
+  if (entries[0].kind == Entry::Kind::abort) note_abort(entries[0]);
   log_.refresh();
-  if (index != log_.length()) return;
+  if (offer.index == log_.length()) take_offer(entries[0], now);
+  log_.refresh();
+  return reply::Receipt{.is_refused = log_.length() <= offer.index};
+}
+
+void Desk::take_offer(const Entry& entry, Clock::time_point now) {
   if (entry.kind == Entry::Kind::found) {
     // If ranks have made this keeper sure of another stage, the caller's is over.
     const auto is_aborted = [this](const auto& each) { return due_abort(each.second).has_value(); };
@@ -223,14 +199,28 @@ void Desk::take_offer(std::uint64_t index, const Entry& entry, Clock::time_point
   if (std::ranges::all_of(runs, is_admitted)) store(entry);
 }
 
-void Desk::restore(const wire::Letter& call) {
-  if (!continues_log(call.greeting)) return;
-  for (const Entry& entry : decode(call.report, "a rank's call")) {
+Reply Desk::take(const request::Restore& restore, Clock::time_point now) {
+  log_.refresh();
+  const Job* const job = log_.find(restore.run);
+  const bool follows_on = job == nullptr
+                              ? restore.length == 0
+                              : job->transcript().length() == restore.length &&
+                                    job->transcript().begins_with(restore.length, restore.digest);
+  if (!follows_on) return reply::Receipt{.is_refused = true};
+  if (restore.entries.empty()) {
+    Delivery& delivery = deliveries_[restore.run];
+    const bool is_taken = delivery.index == restore.length && now < delivery.due;
+    if (!is_taken) delivery = {restore.length, now + time_for_a_delivery};
+    return reply::Receipt{is_taken};
+  }
+  for (const Entry& entry : decode(restore.entries, "a rank's copy")) {
     // A name is used once.
-    if (entry.kind == Entry::Kind::found && log_.job_of(entry.number) != nullptr) return;
+    if (entry.kind == Entry::Kind::found && log_.job_of(entry.number) != nullptr)
+      return reply::Receipt{.is_refused = true};
     if (!store(entry)) break;
   }
-  if (Seat* const seat = seat_for(call.greeting.sender.run)) seat->mandate.note_lost_entries();
+  if (Seat* const seat = seat_for(restore.run)) seat->mandate.note_lost_entries();
+  return reply::Receipt{};
 }
 
 void Desk::note_end(const wire::Member& process, bool is_to_be_retired) {
@@ -310,7 +300,7 @@ bool Desk::is_followed(Clock::time_point now) const {
       seats_, [now](const auto& seat) { return seat.second.mandate.is_followed(now); });
 }
 
-std::uint8_t Desk::following(Clock::time_point now) const {
+std::uint32_t Desk::following(Clock::time_point now) const {
   if (settings_.is_launchers) return full_following;
   std::size_t heard = 0;
   for (const Job& job : log_.newest_jobs()) {
@@ -319,7 +309,7 @@ std::uint8_t Desk::following(Clock::time_point now) const {
     if (seat->second.mandate.is_followed(now)) return full_following;
     heard += seat->second.mandate.heard_ranks(now);
   }
-  return std::min<std::size_t>(heard, full_following - 1);
+  return static_cast<std::uint32_t>(heard);
 }
 
 bool Desk::may_announce(const Job& job) const {

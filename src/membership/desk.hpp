@@ -7,7 +7,7 @@
 #include "membership/arbiter.hpp"
 #include "membership/log.hpp"
 #include "membership/mandate.hpp"
-#include "wire/handshake.hpp"
+#include "membership/messages.hpp"
 
 namespace landfall::membership {
 
@@ -21,15 +21,13 @@ struct DeskSettings {
   MayFinish may_finish{};
 };
 
-/// All that a keeper does with the calls that it gets, without the sockets and the clock.
+/// All that a keeper does with the requests that it gets, without the sockets and the clock.
 class Desk {
  public:
   /// `identity` is new for each keeper. Calls throw what the storage throws.
   Desk(std::shared_ptr<Storage> storage, std::uint64_t identity, DeskSettings settings = {});
 
-  wire::Letter answer(const wire::Greeting& greeting, Clock::time_point now);
-  /// A call that `answer` has accepted, with its report.
-  void take(const wire::Letter& call, Clock::time_point now);
+  Reply answer(Request request, Clock::time_point now);
   /// Its lifeline shows that the process has crashed or closed.
   void note_end(const wire::Member& process, bool is_to_be_retired);
   /// A rank has aborted the job. That is entered once the keeper is sure that it was still a rank.
@@ -41,15 +39,15 @@ class Desk {
   [[nodiscard]] std::vector<wire::Member> doubts(Clock::time_point now) const;
   void note_call(const wire::Member& process, CallResult result, Clock::time_point now);
 
-  /// For the ranks of that job. It covers every change of holders that any answer has told of.
-  [[nodiscard]] wire::Letter notice(const wire::Run& run) const;
-  /// It rises whenever there is cause for a notice.
+  [[nodiscard]] reply::Notice notice(const wire::Run& run) const;
+  /// It rises whenever the ranks have something new to hear.
   [[nodiscard]] std::uint64_t news() const { return log_.length() + turns_of_events_; }
   /// By the ranks of any job.
   [[nodiscard]] bool is_followed(Clock::time_point now) const;
   /// Whether the only ranks that have called for some time have a log that differs from this one.
   [[nodiscard]] bool is_obsolete() const { return is_obsolete_; }
   [[nodiscard]] bool may_announce(const Job& job) const;
+  [[nodiscard]] std::uint64_t identity() const { return identity_; }
   [[nodiscard]] const Log& log() const { return log_; }
 
  private:
@@ -68,17 +66,24 @@ class Desk {
   /// Null unless the log has that job. `origin` counts only for a new seat.
   Seat* seat_for(const wire::Run& run, Mandate::Origin origin = Mandate::Origin::storage);
   /// Null unless the caller's copy is a beginning of this keeper's.
-  Seat* seat_for(const wire::Greeting& report);
-  /// Whether the caller's entries follow straight on from this keeper's.
-  bool continues_log(const wire::Greeting& restore);
-  void answer_rank(const wire::Greeting& greeting, wire::Letter& answer, Clock::time_point now);
+  Seat* seat_for(const request::Report& report);
+  Reply take(const request::Read& read, Clock::time_point now);
+  Reply take(const request::Offer& offer, Clock::time_point now);
+  Reply take(request::Report report, Clock::time_point now);
+  Reply take(const request::Restore& restore, Clock::time_point now);
+  Reply take(const request::Inquire& inquiry, Clock::time_point now);
+  Reply take(const request::Ends& ends, Clock::time_point now);
+  Reply take(const request::Census& census, Clock::time_point now);
+  /// These are about the line, and so for the switchboard.
+  static Reply take(const request::Vigil&, Clock::time_point) { return reply::Receipt{true}; }
+  static Reply take(const request::Watch&, Clock::time_point) { return reply::Receipt{true}; }
+  reply::Update update_for(const request::Report& report, Seat& seat, Clock::time_point now);
   void note_stranger(Clock::time_point now);
-  void take_offer(std::uint64_t index, const Entry& entry, Clock::time_point now);
-  void restore(const wire::Letter& call);
+  void take_offer(const Entry& entry, Clock::time_point now);
   bool store(const Entry& entry);
   void declare_dead(const wire::Member& process, bool is_excused);
   [[nodiscard]] std::optional<Entry> due_abort(const Seat& seat) const;
-  [[nodiscard]] std::uint8_t following(Clock::time_point now) const;
+  [[nodiscard]] std::uint32_t following(Clock::time_point now) const;
   /// Runs `step`, and counts any change that it makes to what the ranks are told.
   template <typename Step>
   auto watching(const Mandate& mandate, Step step);

@@ -1,21 +1,43 @@
 #pragma once
 
-#include <functional>
+#include <absl/functional/function_ref.h>
+
 #include <span>
 #include <vector>
 
 #include "landfall/types.hpp"
+#include "wire/rank_set.hpp"
 
 namespace landfall::membership {
 
-/// Two processes, of which the first has no route to the second.
-struct Gap {
-  Rank from;
-  Rank to;
-  Clock::time_point since;  ///< Every report from the first has said so since then.
+using wire::RankSet;
+
+/// The ranks to which one process has no route, and since when each of its reports has said so.
+class Gaps {
+ public:
+  /// Returns whether that differs from the last report.
+  bool note(RankSet lost, Clock::time_point now);
+  void keep_only(const RankSet& ranks);
+
+  [[nodiscard]] const RankSet& since(Clock::time_point time) const;
+  [[nodiscard]] const RankSet& all() const { return since(Clock::time_point::max()); }
+
+ private:
+  struct Step {
+    Clock::time_point since;
+    RankSet lost;
+  };
+
+  std::vector<Step> steps_;  ///< Each is later than the one before it, and has more ranks.
 };
 
-/// Chooses which running ranks must go, so that the rest can reach each other.
+/// Takes the rank with the most gaps, until none is left `among` these that was known at
+/// `confirmed_since`. `gaps` is by rank, and `is_heard` only breaks ties.
+std::vector<Rank> fewest_to_retire(std::span<const Gaps> gaps, RankSet among,
+                                   Clock::time_point confirmed_since,
+                                   absl::FunctionRef<bool(Rank)> is_heard);
+
+/// Decides when running ranks must go, so that the rest can reach each other.
 ///
 /// Pauses spread the ranks' verdicts on one cut over many seconds, and a count of only some of them
 /// can blame the larger side. So the keeper asks in *rounds*. A rank answers a round once it has
@@ -30,14 +52,15 @@ class Dispute {
   struct Standing {
     Clock::time_point now;
     std::uint64_t fresh_name;  ///< For a round that begins now.
+    bool has_gaps;
     bool have_all_answered;
     Clock::duration patience;  ///< How long a round must stay open.
   };
 
-  /// Returns the ranks to retire, once a whole round has confirmed the gaps. `is_heard` only breaks
-  /// ties. It takes time in proportion to the gaps, and to `size` for each rank that it returns.
-  std::vector<Rank> settle(std::span<const Gap> gaps, Rank size, const Standing& standing,
-                           const std::function<bool(Rank)>& is_heard);
+  /// Returns the ranks to retire, once a whole round has confirmed the gaps. `choose` gives those,
+  /// for the time at which that round began.
+  std::vector<Rank> settle(const Standing& standing,
+                           absl::FunctionRef<std::vector<Rank>(Clock::time_point)> choose);
 
  private:
   std::uint64_t round_ = 0;

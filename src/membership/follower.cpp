@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "membership/request.hpp"
-
 namespace landfall::membership {
 
 Follower::Follower(const wire::Member& self, const std::vector<Entry>& entries)
@@ -18,7 +16,12 @@ wire::ViewReport Follower::blank_report() const {
   return {.changes = job_.changes(), .view = job_.view().number};
 }
 
-wire::Letter Follower::call_with(wire::ViewReport report) {
+Request Follower::call_with(wire::ViewReport report) {
+  const Transcript& copy = job_.transcript();
+  if (const auto length = keepers_length_) {
+    return request::Restore{self_.run, *length, copy.digest(*length),
+                            may_bring_ ? copy.bytes_from(*length) : ""};
+  }
   report.keeper = keeper_;
   report.term = word_.term;
   report.legacy = legacy_;
@@ -30,26 +33,17 @@ wire::Letter Follower::call_with(wire::ViewReport report) {
     report.is_ready = false;
     report.is_settling = true;
   }
-  const Transcript& copy = job_.transcript();
-  const std::uint64_t length = keepers_length_.value_or(copy.length());
-  wire::Letter call =
-      make_request(keepers_length_ ? Request::restore : Request::report, length,
-                   copy.digest(length), keepers_length_ ? copy.bytes_from(length) : encode(report));
-  call.greeting.sender = self_;
-  // To a relay, the keeper is the rank after the last.
-  call.greeting.target_rank = call.greeting.job_size = job_.size();
-  return call;
+  return request::Report{self_, copy.length(), copy.digest(copy.length()), std::move(report)};
 }
 
-void Follower::note_end(const wire::Greeting& notice) {
-  if (notice.sender.life != keeper_) return;
+void Follower::note_end(const reply::Notice& notice) {
+  if (notice.keeper != keeper_) return;
   // One that was never sure has decided nothing, so what it has inherited passes on.
-  if (notice.verdict == wire::Verdict::not_yet) next_legacy_ = legacy_;
-  if (notice.verdict != wire::Verdict::accepted) return;
+  if (notice.standing == reply::Notice::Standing::never_sure) next_legacy_ = legacy_;
+  if (notice.standing != reply::Notice::Standing::sure) return;
   // Until its own entry is settled, no other rank need ever have heard of this process.
-  const bool was_anchor =
-      notice.sender.endpoint.address != self_.endpoint.address && settled_.holds(self_);
-  next_legacy_ = {notice.session, notice.target_life, was_anchor, notice.job_size,
+  const bool was_anchor = notice.spared_host != self_.endpoint.address && settled_.holds(self_);
+  next_legacy_ = {notice.length, notice.digest, was_anchor, notice.holders,
                   next_legacy_.spared_host};
 }
 
@@ -77,18 +71,17 @@ void Follower::vouch_for_changes() {
   vouched_changes_ = std::max(vouched_changes_, (is_an_anchor ? job_ : settled_).changes());
 }
 
-Follower::Answer Follower::take_refusal(const wire::Letter& answer) {
+Follower::Answer Follower::take_refusal(const reply::Mismatch& answer) {
   const Transcript& copy = job_.transcript();
-  const std::uint64_t length = answer.greeting.session;
-  if (length < copy.length() && copy.digest(length) == answer.greeting.target_life) {
-    keepers_length_ = length;
+  if (answer.length < copy.length() && copy.digest(answer.length) == answer.digest) {
+    keepers_length_ = answer.length;
+    owes_a_report_ = true;
     return Answer::behind;
   }
   // A keeper may take over without a view or commit that was never settled, and so had no effect.
-  const auto words = answer.enclosed<wire::KeepersWord>();
-  if (words.empty() || words[0].standing < wire::KeepersWord::Standing::cut_off ||
+  if (answer.word.standing < wire::KeepersWord::Standing::cut_off ||
       copy.length() <= std::max(settled_length_, job_.length_at_last_change()) ||
-      !pledge(answer.greeting.sender.life, words[0])) {
+      !pledge(answer.keeper, answer.word)) {
     return Answer::refused;
   }
   Job shorter(job_.founders(), job_.stage(), job_.program());
@@ -97,16 +90,23 @@ Follower::Answer Follower::take_refusal(const wire::Letter& answer) {
   return Answer::behind;
 }
 
-Follower::Answer Follower::take(const wire::Letter& answer) {
+Follower::Answer Follower::take(const Reply& answer) {
   const Transcript& copy = job_.transcript();
   owes_a_report_ = false;
-  if (std::exchange(keepers_length_, std::nullopt)) return Answer::behind;
-  if (answer.greeting.verdict != wire::Verdict::accepted) return take_refusal(answer);
-  const std::string_view bytes = answer.report;
-  if (bytes.size() < sizeof word_) return Answer::refused;
-  const std::vector<Entry> entries = decode(bytes.substr(sizeof word_), "the keeper's answer");
-  const auto word = wire::load<wire::KeepersWord>(std::as_bytes(std::span(bytes)));
-  if (!pledge(answer.greeting.sender.life, word)) return Answer::behind;
+  if (keepers_length_) {
+    const auto* const receipt = std::get_if<reply::Receipt>(&answer);
+    owes_a_report_ = receipt != nullptr && !receipt->is_refused;
+    may_bring_ = owes_a_report_ && !may_bring_;
+    if (!may_bring_) keepers_length_.reset();
+    return Answer::behind;
+  }
+  if (const auto* const mismatch = std::get_if<reply::Mismatch>(&answer))
+    return take_refusal(*mismatch);
+  const auto* const update = std::get_if<reply::Update>(&answer);
+  if (update == nullptr) return Answer::refused;
+  const std::vector<Entry> entries = decode(update->entries, "the keeper's answer");
+  const wire::KeepersWord& word = update->word;
+  if (!pledge(update->keeper, word)) return Answer::behind;
 
   for (const Entry& entry : entries) job_.record(entry);
   if (!entries.empty() && word.settled != copy.length()) owes_a_report_ = true;
@@ -114,10 +114,9 @@ Follower::Answer Follower::take(const wire::Letter& answer) {
     settled_.follow(copy.at(settled_length_++));
   vouch_for_changes();
   age_of_majority_.reset();
-  if (const std::chrono::milliseconds age(answer.greeting.target_life);
-      age.count() > 0 && age < std::chrono::hours(24))
-    age_of_majority_ = age;
-  ended_view_ = std::max(ended_view_, answer.greeting.session);
+  if (update->age_of_majority_ms)
+    age_of_majority_ = std::chrono::milliseconds(*update->age_of_majority_ms);
+  ended_view_ = std::max(ended_view_, update->ended_view);
   return Answer::taken;
 }
 

@@ -4,8 +4,7 @@
 #include <utility>
 
 #include "membership/job.hpp"
-#include "wire/handshake.hpp"
-#include "wire/view_report.hpp"
+#include "membership/messages.hpp"
 
 namespace landfall::membership {
 
@@ -36,11 +35,11 @@ class Follower {
 
   /// One that says only which state of the job it is about.
   [[nodiscard]] wire::ViewReport blank_report() const;
-  [[nodiscard]] wire::Letter call_with(wire::ViewReport report);
+  [[nodiscard]] Request call_with(wire::ViewReport report);
   /// Throws `Exception` if the entries in it are damaged.
-  Answer take(const wire::Letter& answer);
+  Answer take(const Reply& answer);
   /// A keeper's process has ended, and this was the last notice that it sent.
-  void note_end(const wire::Greeting& notice);
+  void note_end(const reply::Notice& notice);
 
   [[nodiscard]] const Job& job() const { return job_; }
   /// From the last answer that was taken.
@@ -60,13 +59,14 @@ class Follower {
   [[nodiscard]] bool has_a_new_view() const;
   void vouch_for_changes();
   bool pledge(std::uint64_t keeper, const wire::KeepersWord& word);
-  Answer take_refusal(const wire::Letter& answer);
+  Answer take_refusal(const reply::Mismatch& answer);
 
   wire::Member self_;
   Job job_;
   Job settled_;  ///< As far as a keeper has called it so.
   std::uint64_t settled_length_ = 1;
   std::optional<std::uint64_t> keepers_length_;  ///< Set while the keeper is behind.
+  bool may_bring_ = false;  ///< It has said that this rank is to bring what it lacks.
   std::uint64_t keeper_ = 0;                     ///< The one to which this process is pledged.
   wire::KeepersWord word_;
   wire::Legacy legacy_;       ///< For that keeper, from the one before it.

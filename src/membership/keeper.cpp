@@ -21,6 +21,7 @@ namespace {
 constexpr std::chrono::milliseconds look_period{40};
 /// A decision looks at every rank, so it is made for several reports at once.
 constexpr std::chrono::milliseconds busy_period{4};
+constexpr std::chrono::milliseconds longest_period{100};
 constexpr std::chrono::milliseconds doubt_period{400};
 constexpr std::chrono::milliseconds mending_period{250};
 
@@ -42,7 +43,6 @@ Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSet
             {settings.replacement_time, settings.is_launchers, settings.min_ranks,
              std::bind_front(&bootstrap::Interfaces::owns, bootstrap::Interfaces()),
              settings.may_finish}) {
-  if (retires_the_crashed_ || !is_launchers_) lifelines_.emplace();
   std::uint16_t port = settings.port;
   const bootstrap::Interfaces interfaces;
   const bool is_named = !launch_.interface.empty();
@@ -83,33 +83,31 @@ void Keeper::begin_service() {
   const wire::Secret secret = secret_of(launch_);
   if (uses_folder(launch_)) publish_address();
   service_ = std::make_unique<Service>(secret, desk_);
-  service_->rpc.serve(listener_, std::bind_front(&Keeper::answer, this),
-                      std::bind_front(&Keeper::take, this));
+  service_->rpc.serve(listener_, std::bind_front(&Keeper::welcome, this),
+                      [this](const bootstrap::Outcome& call) {
+                        if (call.socket) lines_.hold(std::move(*call.socket));
+                      });
+}
+
+wire::Letter Keeper::welcome(const wire::Greeting& call) const {
+  const bool is_for_a_keeper = call.purpose == wire::Purpose::log;
+  return {{.sender = {.life = desk_.identity(), .rank = call.target_rank},
+           .job_size = call.job_size,
+           .purpose = call.purpose,
+           .verdict = is_for_a_keeper ? wire::Verdict::accepted : wire::Verdict::wrong_peer},
+          wire::pack(Welcome{lines_.has_room(), retires_the_crashed_ || !is_launchers_,
+                             !is_launchers_})};
 }
 
 /// The notices go first. So if this process dies, its last notice covers all that any rank has.
-wire::Letter Keeper::answer(const wire::Greeting& call) {
-  wire::Letter answer = desk_.answer(call, Clock::now());
-  send_notice();
+Reply Keeper::answer(Request request) try {
   was_called_ = true;
-  return answer;
-}
-
-void Keeper::take(const bootstrap::Outcome& call) {
-  was_called_ = true;
-  desk_.take(call.message, Clock::now());
-  send_notice();
-  if (!call.socket) return;
-  const Request request{call.message.greeting.is_retry};
-  if (request == Request::stay)
-    hotlines_.hold(std::move(*call.socket), call.message.greeting.sender.run,
-                   /*is_quiet=*/call.message.greeting.session != 0);
-  if (request == Request::report && lifelines_ && !call.message.report.empty())
-    lifelines_->hold(call.message.greeting.sender, call.socket);
-}
-
-void Keeper::send_notice() {
-  if (std::exchange(noticed_news_, desk_.news()) != desk_.news()) hotlines_.notify();
+  Reply reply = desk_.answer(std::move(request), Clock::now());
+  if (std::exchange(noticed_news_, desk_.news()) != desk_.news()) lines_.send_notices();
+  return reply;
+} catch (const Exception& error) {
+  failure_ = std::current_exception();
+  return reply::Failure{error.what()};
 }
 
 void Keeper::call(const wire::Member& process, bootstrap::CallHandler handler) {
@@ -121,17 +119,13 @@ void Keeper::call(const wire::Member& process, bootstrap::CallHandler handler) {
 }
 
 /// A proxy on the way may have ended the lifeline, so the rank's port must refuse a call too.
-void Keeper::look_for_crashes() {
-  for (const Lifelines::End& end : lifelines_->find_ends()) {
-    if (end.has_closed) {
-      desk_.note_end(end.process, /*is_to_be_retired=*/false);
-      continue;
-    }
-    call(end.process, [this, end](const bootstrap::Outcome& outcome) {
-      if (is_gone(end.process, outcome)) desk_.note_end(end.process, retires_the_crashed_);
-      was_called_ = true;
-    });
-  }
+void Keeper::note_end(const wire::Member& process, bool has_closed) {
+  was_called_ = true;
+  if (has_closed) return desk_.note_end(process, /*is_to_be_retired=*/false);
+  call(process, [this, process](const bootstrap::Outcome& outcome) {
+    if (is_gone(process, outcome)) desk_.note_end(process, retires_the_crashed_);
+    was_called_ = true;
+  });
 }
 
 void Keeper::look_into_doubts() {
@@ -168,7 +162,7 @@ void Keeper::mend_folder() {
     if (const auto endpoint = bootstrap::parse_endpoint(text)) endpoints.push_back(*endpoint);
   }
   next_mending_ = Clock::time_point::max();
-  service_->rpc.call(endpoints, make_request(Request::notice, 0), bootstrap::call_timeout,
+  service_->rpc.call(endpoints, {{.purpose = wire::Purpose::log}}, bootstrap::call_timeout,
                      [this](const bootstrap::Outcome& outcome) {
                        is_unrivalled_ = outcome.result < bootstrap::Result::silent;
                        next_mending_ = Clock::now() + mending_period;
@@ -181,36 +175,40 @@ void Keeper::look_for_aborts() {
 }
 
 void Keeper::take_turn() {
+  const Clock::time_point began = Clock::now();
   if (folder_ && !is_launchers_ && Clock::now() >= next_mending_) look_for_aborts();
   try {
     desk_.decide(Clock::now());
   } catch (const bootstrap::FullFolder&) {
     // Ranks that got no answer would give up within seconds, and the job with them.
-    if (Clock::now() - had_room_at_ < launch_.join_timeout) serve();
+    if (Clock::now() - had_room_at_ < launch_.join_timeout) serve(began);
     throw;
   }
   had_room_at_ = Clock::now();
-  serve();
+  serve(began);
 }
 
-void Keeper::serve() {
+void Keeper::serve(Clock::time_point turn_began) {
   if (!service_ && !has_a_secret()) return std::this_thread::sleep_for(look_period);
   if (!service_) begin_service();
-  send_notice();
+  if (std::exchange(noticed_news_, desk_.news()) != desk_.news()) lines_.send_notices();
   service_->announcer.take_turn();
-  if (lifelines_) look_for_crashes();
   look_into_doubts();
+  // A large job's decisions take long, and must leave most of the time to its reports.
+  const Clock::duration least =
+      std::clamp<Clock::duration>(8 * (Clock::now() - turn_began), busy_period, longest_period);
   if (folder_ && Clock::now() >= next_mending_) mend_folder();
+  if (std::exchange(sent_news_, desk_.news()) != desk_.news()) lines_.send_news();
   const Clock::time_point began = Clock::now();
   was_called_ = false;
-  const auto end = [&] { return began + (was_called_ ? busy_period : look_period); };
+  const auto end = [&] {
+    return began + (was_called_ ? least : std::max<Clock::duration>(least, look_period));
+  };
   while (Clock::now() < end()) {
-    service_->rpc.wait(end(), hotlines_.signal());
-    hotlines_.serve([this](const wire::Letter& request) {
-      desk_.take(request, Clock::now());
-      return answer(request.greeting);
-    });
+    service_->rpc.wait(end(), lines_.signal());
+    lines_.serve();
   }
+  if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
 }
 
 }  // namespace landfall::membership

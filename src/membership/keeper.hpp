@@ -1,5 +1,6 @@
 #pragma once
 
+#include <exception>
 #include <functional>
 #include <map>
 #include <memory>
@@ -8,9 +9,8 @@
 
 #include "membership/announcer.hpp"
 #include "membership/desk.hpp"
-#include "membership/hotline.hpp"
 #include "membership/kept_folder.hpp"
-#include "membership/lifelines.hpp"
+#include "membership/switchboard.hpp"
 #include "os/descriptor.hpp"
 
 namespace landfall::membership {
@@ -67,14 +67,13 @@ class Keeper {
   void publish_address();
   [[nodiscard]] bool has_a_secret() const;
   void begin_service();
-  wire::Letter answer(const wire::Greeting& call);
-  void take(const bootstrap::Outcome& call);
-  void send_notice();
-  void look_for_crashes();
+  [[nodiscard]] wire::Letter welcome(const wire::Greeting& call) const;
+  Reply answer(Request request);
+  void note_end(const wire::Member& process, bool has_closed);
   void look_into_doubts();
   void mend_folder();
   void look_for_aborts();
-  void serve();
+  void serve(Clock::time_point turn_began);
   /// A founder's fence says nothing, and gets an answer all the same.
   void call(const wire::Member& process, bootstrap::CallHandler handler);
 
@@ -88,9 +87,12 @@ class Keeper {
   Clock::time_point had_room_at_ = Clock::now();
   bool is_unrivalled_ = false;  ///< The folder names another keeper, which is not there.
   Desk desk_;
-  std::optional<Lifelines> lifelines_;
-  Hotlines hotlines_{std::bind_front(&Desk::notice, &desk_)};
+  Switchboard lines_{{std::bind_front(&Keeper::answer, this),
+                      std::bind_front(&Keeper::note_end, this),
+                      std::bind_front(&Desk::notice, &desk_)}};
+  std::uint64_t sent_news_ = 0;
   std::uint64_t noticed_news_ = 0;
+  std::exception_ptr failure_;  ///< Of a request in this turn.
   std::map<std::uint64_t, Clock::time_point> next_calls_;  ///< To doubted processes, by life.
   bool was_called_ = false;
   os::Descriptor listener_;

@@ -19,11 +19,29 @@ namespace {
 using namespace std::chrono_literals;
 
 /// With the call that follows, it is well within the time after which the keeper misses a rank.
-constexpr auto hotline_timeout = 400ms;
+constexpr auto line_timeout = 400ms;
 constexpr auto pause_after_a_refusal = 10s;
 constexpr auto time_to_become_sure = 2s;
 constexpr auto search_period = 1s;
 constexpr unsigned most_vain_looks = 3;
+
+/// To a relay, the keeper is the rank after the last.
+wire::Letter greeting_for(const Relays& relays) {
+  return {
+      {.target_rank = relays.job_size, .job_size = relays.job_size, .purpose = wire::Purpose::log}};
+}
+
+int milliseconds_until(Clock::time_point time) {
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(time - Clock::now());
+  return static_cast<int>(std::max(left, 0ms).count());
+}
+
+[[noreturn]] void throw_unreachable(std::string_view problem, const std::string& job_dir) {
+  throw KeeperUnreachable(fmt::format(
+      "the job's keeper does not answer ({}): check that it runs, {}and that its host lets calls "
+      "in",
+      problem, job_dir.empty() ? "that LANDFALL_KEEPER names it, " : ""));
+}
 
 }  // namespace
 
@@ -86,7 +104,7 @@ void KeeperLine::read_folder() {
 bootstrap::Endpoints KeeperLine::resolve() {
   const bool must_look = std::exchange(must_look_, true);
   // Another keeper may run at another address, and would answer sooner than a relay to this one.
-  if (!must_look && wants_a_quiet_line_ && tried_first_ == sure_at_) return {sure_at_};
+  if (!must_look && welcome_.may_have_a_successor && sure_at_.port != 0 && tried_first_ == sure_at_) return {sure_at_};
   if (must_look && !job_dir_.empty()) read_folder();
   const auto deadline = Clock::now() + timeout_;
   bootstrap::Endpoints endpoints;
@@ -138,203 +156,236 @@ void KeeperLine::note_standing(wire::KeepersWord::Standing standing) {
 /// which a rank last reported sees it die, so no other can become sure.
 wire::Endpoint KeeperLine::find_likeliest_keeper() try {
   const bootstrap::Endpoints endpoints = resolve();
-  std::vector<std::uint64_t> merits(endpoints.size());
-  wire::Letter inquiry = make_request(Request::inquire, 0);
-  inquiry.greeting.sender.run = run_;
-  for (auto next = merits.begin(); const wire::Endpoint& endpoint : endpoints) {
-    rpc_.call({endpoint}, inquiry, hotline_timeout + call_times_[0],
-              [&merit = *next++](const bootstrap::Outcome& outcome) {
-                const wire::Greeting& answer = outcome.message.greeting;
-                if (outcome.is(wire::Verdict::accepted))
-                  merit = answer.is_retry == full_following ? UINT64_MAX : answer.target_life;
-              });
-  }
-  while (rpc_.has_calls() && !is_unwanted_()) rpc_.wait(Clock::now() + 50ms);
-  rpc_.abandon_calls();
-  const auto most = std::ranges::max_element(merits);
-  return *most > 0 ? endpoints[most - merits.begin()] : wire::Endpoint{};
+  const std::vector<Backing> answers = inquire(endpoints, self_.run);
+  const auto merit = [](const Backing& answer) {
+    return answer.following == full_following ? UINT64_MAX : answer.dead_holders;
+  };
+  const auto most = std::ranges::max_element(answers, {}, merit);
+  return merit(*most) > 0 ? endpoints[most - answers.begin()] : wire::Endpoint{};
 } catch (const Exception&) {
-  rpc_.abandon_calls();
   return {};  // The next report says what is wrong.
 }
 
-bootstrap::Outcome KeeperLine::dial(const bootstrap::Endpoints& endpoints, wire::Letter letter,
-                                    Clock::duration timeout, std::vector<wire::Member> relays) {
+bool KeeperLine::find_a_better_keeper(std::uint32_t following) {
+  if (following == full_following || Clock::now() < next_search_) return false;
+  must_look_ = true;  // A job folder may name another by now.
+  bootstrap::Endpoints others = resolve();
+  std::erase(others, answered_at_);
+  const std::vector<Backing> answers = inquire(others, {});
+  const auto best = std::ranges::max_element(answers, {}, &Backing::following);
+  next_search_ = Clock::now() + search_period;
+  must_look_ = best != answers.end() && best->following > following;
+  if (must_look_) tried_first_ = others[best - answers.begin()];
+  return must_look_;
+}
+
+std::vector<Backing> KeeperLine::inquire(const bootstrap::Endpoints& endpoints,
+                                         const wire::Run& run) {
+  const Clock::duration timeout = line_timeout + call_times_[0];
+  std::vector<Backing> answers(endpoints.size());
+  std::vector<std::optional<Line>> lines(endpoints.size());
+  Clock::time_point deadline{};
+  for (auto next = lines.begin(); const wire::Endpoint& endpoint : endpoints) {
+    rpc_.call({endpoint}, greeting_for({}), timeout,
+              [&, &line = *next++](const bootstrap::Outcome& call) {
+                if (!call.is(wire::Verdict::accepted) || !call.socket) return;
+                line.emplace(std::move(*call.socket)).send(Request(request::Inquire{run}));
+                deadline = Clock::now() + timeout;
+              });
+  }
+  for (bool is_waiting = true; is_waiting && !is_unwanted_();) {
+    rpc_.wait(Clock::now() + 2ms);
+    is_waiting = rpc_.has_calls();
+    for (std::size_t i = 0; i < lines.size(); ++i) {
+      const auto reply = lines[i] ? lines[i]->receive<Reply>() : std::nullopt;
+      if (reply && std::holds_alternative<Backing>(*reply)) answers[i] = std::get<Backing>(*reply);
+      if (reply) lines[i].reset();
+      is_waiting |= lines[i] && lines[i]->is_open() && Clock::now() < deadline;
+    }
+    if (std::ranges::count(answers, full_following, &Backing::following) > 0) break;
+  }
+  rpc_.abandon_calls();
+  return answers;
+}
+
+bootstrap::Outcome KeeperLine::dial(const bootstrap::Endpoints& endpoints, const Relays& relays,
+                                    Clock::duration timeout,
+                                    absl::FunctionRef<bool()> is_needless) {
   bootstrap::Outcome outcome;
+  wire::Letter letter = greeting_for(relays);
+  letter.greeting.sender = self_;
   rpc_.call(
       endpoints, std::move(letter), timeout,
-      [&outcome](bootstrap::Outcome& ended) { outcome = std::move(ended); }, std::move(relays));
-  while (rpc_.has_calls() && !is_unwanted_()) rpc_.wait(Clock::now() + 50ms);
+      [&outcome](bootstrap::Outcome& ended) { outcome = std::move(ended); }, relays.members);
+  while (rpc_.has_calls() && !is_unwanted_() && !is_needless())
+    rpc_.wait(Clock::now() + 50ms, signal());
   rpc_.abandon_calls();
   return outcome;
 }
 
-wire::Letter KeeperLine::call(wire::Letter letter, std::vector<wire::Member> relays) {
-  const Request request{letter.greeting.is_retry};
-  take_news();
-  direct_life_ = 0;
-  run_ = letter.greeting.sender.run;
-  const bootstrap::Endpoints endpoints = resolve();
-  const Clock::time_point began = Clock::now();
-  bootstrap::Outcome outcome = dial(endpoints, std::move(letter), timeout_, std::move(relays));
-  const std::uint64_t life = outcome.message.greeting.sender.life;
-  read_quiet_line();
-  // A proxy on the way may have ended the hotline, so that keeper must be gone from its port too.
-  if (life == 0 ? !outcome.refusals.empty() : life != hotlines_life_) {
-    take_news();
-    if (likely_end_) certain_end_ = likely_end_;
-  }
-  // A call that the keeper's death has cut short is no refusal, but the next one will be.
-  if (outcome.result == bootstrap::Result::unreachable || life != 0 || certain_end_)
-    likely_end_.reset();
-  if (life != 0 && life != hotlines_life_) {
-    drop_hotline();
-    drop_quiet_line();
-  }
-  // The last keeper must not take this process's end for that of a follower.
-  if (life != 0 && std::exchange(last_life_, life) != life) lifeline_.let_go();
-  if (!outcome.is(wire::Verdict::accepted) && !outcome.is(wire::Verdict::lost)) {
-    // A rank that was asked to put the call through answers for itself if it cannot.
-    const char* const refusal = std::ranges::count(endpoints, outcome.remote) > 0
-                                    ? "what listens there is no keeper"
-                                    : "not even through another rank";
-    throw KeeperUnreachable(fmt::format(
-        "the job's keeper does not answer ({}): check that it runs, {}and that its host lets calls "
-        "in",
-        outcome.problem.empty() ? refusal : outcome.problem,
-        job_dir_.empty() ? "that LANDFALL_KEEPER names it, " : ""));
-  }
-  must_look_ = false;
-  call_times_ = {Clock::now() - began, call_times_[0]};
-  if (std::ranges::count(endpoints, outcome.remote) > 0) {
-    answered_at_ = tried_first_ = outcome.remote;
-    tried_last_ = {};
-    // A rank gets its lifeline first, since it makes no calls while it waits on a hotline.
-    if (outcome.is(wire::Verdict::accepted) && request != Request::restore) direct_life_ = life;
-    if (request == Request::report && outcome.socket) lifeline_.renew(std::move(outcome.socket));
-  }
-  return std::move(outcome.message);
-}
-
-void KeeperLine::keep_hotline() {
-  const std::uint64_t life = std::exchange(direct_life_, 0);
-  if (life == 0) return;
-  if (std::exchange(hotlines_life_, life) != life) next_hotline_ = next_quiet_line_ = {};
-  if (!hotline_ && Clock::now() >= next_hotline_) {
-    next_hotline_ = Clock::now() + pause_after_a_refusal;
-    hotline_ = open_hotline(/*is_quiet=*/false);
-  }
-  if (wants_a_quiet_line_ && !quiet_line_ && Clock::now() >= next_quiet_line_) {
-    next_quiet_line_ = Clock::now() + pause_after_a_refusal;
-    quiet_line_ = open_hotline(/*is_quiet=*/true);
-  }
-}
-
-std::optional<Hotline> KeeperLine::open_hotline(bool is_quiet) {
-  wire::Letter request = make_request(Request::stay, is_quiet ? 1 : 0);
-  request.greeting.sender.run = run_;
-  const auto outcome = dial({answered_at_}, std::move(request), hotline_timeout + call_times_[0]);
-  if (!outcome.socket) return std::nullopt;
-  wants_a_quiet_line_ = outcome.message.greeting.is_retry != 0 && run_ != wire::Run{};
-  return Hotline(std::move(*outcome.socket));
-}
-
-void KeeperLine::read_quiet_line() {
-  if (!quiet_line_) return;
-  while (const auto notice = quiet_line_->receive()) quiet_notice_ = notice->greeting;
-  if (quiet_line_->state() == Hotline::State::ended) likely_end_ = quiet_notice_;
-  if (quiet_line_->state() != Hotline::State::open) drop_quiet_line();
-}
-
-void KeeperLine::drop_quiet_line() {
-  if (quiet_line_) quiet_line_->break_off();
-  if (quiet_notice_) next_quiet_line_ = {};
-  quiet_line_.reset();
-  quiet_notice_.reset();
-}
-
-void KeeperLine::drop_hotline() {
-  if (hotline_) hotline_->break_off();
-  if (notice_) next_hotline_ = {};  // The keeper had room for it.
-  hotline_.reset();
-  notice_.reset();
-}
-
-std::optional<wire::Letter> KeeperLine::read_hotline(Clock::time_point deadline) {
-  while (hotline_) {
-    if (auto letter = hotline_->receive()) {
-      if (Request{letter->greeting.is_retry} == Request::notice) notice_ = letter->greeting;
-      return letter;
+std::optional<Reply> KeeperLine::await_answer(Clock::duration patience) {
+  Clock::time_point deadline{};
+  for (std::uint64_t moved = UINT64_MAX; line_;) {
+    line_->flush();
+    while (auto reply = line_->receive<Reply>()) {
+      if (!std::holds_alternative<reply::News>(*reply)) return reply;
+      has_news_ = true;
     }
-    if (hotline_->state() == Hotline::State::ended) likely_end_ = notice_;
-    if (hotline_->state() != Hotline::State::open) drop_hotline();
-    if (!hotline_ || Clock::now() >= deadline || is_unwanted_()) break;
-    sleep_until(std::min(deadline, Clock::now() + 50ms));
+    if (!line_->is_open()) {
+      line_.reset();
+      break;
+    }
+    if (std::exchange(moved, line_->moved_bytes()) != line_->moved_bytes())
+      deadline = Clock::now() + patience;
+    if (Clock::now() >= deadline || is_unwanted_()) break;
+    pollfd interest = line_->interest();
+    ::poll(&interest, 1, milliseconds_until(std::min(deadline, Clock::now() + 50ms)));
   }
   return std::nullopt;
 }
 
+void KeeperLine::note_keeper(const bootstrap::Outcome& call) {
+  const std::uint64_t life = call.message.greeting.sender.life;
+  read_quiet_line();
+  // A proxy on the way may have ended the line, so that keeper must be gone from its port too.
+  if (likely_end_ && (life == 0 ? !call.refusals.empty() : life != keeper_))
+    certain_end_ = likely_end_;
+  // A call that the keeper's death has cut short is no refusal, but the next one will be.
+  if (call.result == bootstrap::Result::unreachable || life != 0 || certain_end_)
+    likely_end_.reset();
+  if (life == 0 || std::exchange(keeper_, life) == life) return;
+  // The last keeper must not take this process's end for that of a follower.
+  lifeline_.reset();
+  quiet_line_.reset();
+  notice_.reset();
+}
+
+std::optional<Reply> KeeperLine::send_anew(const Request& request,
+                                           const bootstrap::Endpoints& endpoints,
+                                           const Relays& relays, Clock::duration timeout) {
+  std::optional<Reply> late;
+  const bootstrap::Outcome call =
+      dial(endpoints, relays, timeout, [&] { return (late = await_answer({})).has_value(); });
+  if (late) return late;
+  line_.reset();
+  note_keeper(call);
+  is_direct_ = std::ranges::count(endpoints, call.remote) > 0;
+  const auto welcome = wire::unpack<Welcome>(call.message.report);
+  if (!call.is(wire::Verdict::accepted) || !call.socket || !welcome) {
+    // A rank that was asked to put the call through answers for itself if it cannot.
+    const char* const refusal =
+        is_direct_ ? "what listens there is no keeper" : "not even through another rank";
+    throw_unreachable(call.problem.empty() ? refusal : call.problem, job_dir_);
+  }
+  welcome_ = *welcome;
+  if (is_direct_) {
+    answered_at_ = tried_first_ = call.remote;
+    tried_last_ = {};
+  }
+  // What has ended one line may have cut the other, and left this end none the wiser.
+  is_lifeline_in_doubt_ = true;
+  next_watch_ = {};
+  line_.emplace(std::move(*call.socket)).send(request);
+  return await_answer(is_direct_ && !relays.members.empty() ? timeout_ / 2 : timeout_);
+}
+
+Reply KeeperLine::send(const Request& request, const Relays& relays) {
+  if (const auto* const report = std::get_if<request::Report>(&request)) self_ = report->sender;
+  take_news();
+  read_quiet_line();
+  const Clock::time_point began = Clock::now();
+  std::optional<bootstrap::Endpoints> endpoints;
+  if (must_look_) endpoints = resolve();
+  if (endpoints && endpoints->front() != answered_at_) line_.reset();
+  std::optional<Reply> reply;
+  try {
+    if (line_) line_->send(request);
+    if ((reply = await_answer(line_timeout + call_time()))) likely_end_.reset();
+    const Clock::duration left = std::max(timeout_ - (Clock::now() - began), timeout_ * 2 / 3);
+    if (!reply) reply = send_anew(request, endpoints ? *endpoints : resolve(), relays, left);
+    // The link may pass only small packets.
+    if (!reply && line_ && is_direct_ && !relays.members.empty())
+      reply = send_anew(request, {}, relays, timeout_ / 2);
+    if (!reply) throw_unreachable(line_ ? bootstrap::process_is_silent : "it hung up", job_dir_);
+  } catch (const Exception&) {
+    line_.reset();  // Its answer could be taken for that of the next request.
+    throw;
+  }
+  must_look_ = has_news_ = false;
+  call_times_ = {Clock::now() - began, call_times_[0]};
+  if (!is_direct_ || !welcome_.is_lasting) line_.reset();
+  if (line_ && line_->has_input()) has_news_ = take_news();
+  if (std::holds_alternative<reply::Failure>(*reply)) throw_unexpected(*reply);
+  return std::move(*reply);
+}
+
+void KeeperLine::throw_unexpected(const Reply& reply) {
+  const auto* const failure = std::get_if<reply::Failure>(&reply);
+  throw KeeperUnreachable(failure != nullptr ? "the job's keeper cannot serve: " + failure->cause
+                                             : "the job's keeper has answered another question");
+}
+
+void KeeperLine::require_the_same_keeper() {
+  const std::uint64_t earlier = std::exchange(asked_keeper_, keeper_);
+  if (earlier != 0 && earlier != keeper_) throw KeeperRestarted(answered_at_);
+}
+
+std::optional<Line> KeeperLine::open_beside(const Request& purpose) {
+  const bootstrap::Outcome call =
+      dial({answered_at_}, {}, line_timeout + call_times_[0], [this] {
+        has_news_ = take_news();
+        return false;
+      });
+  const auto welcome = wire::unpack<Welcome>(call.message.report);
+  if (!call.socket || call.message.greeting.sender.life != keeper_ || !welcome) return std::nullopt;
+  if (!welcome->is_lasting) next_watch_ = Clock::now() + pause_after_a_refusal;
+  if (!welcome->is_lasting) return std::nullopt;
+  Line line(std::move(*call.socket));
+  line.send(purpose);
+  return line;
+}
+
+void KeeperLine::keep_watch(const wire::Member& self) {
+  if (lifeline_ && (lifeline_->receive<Reply>() || !lifeline_->is_open())) lifeline_.reset();
+  if (!line_ || Clock::now() < next_watch_) return;
+  next_watch_ = Clock::now() + search_period / 2;
+  if (welcome_.wants_a_lifeline && (!lifeline_ || is_lifeline_in_doubt_)) {
+    auto line = open_beside(request::Vigil{self});
+    if (!line) return;
+    lifeline_.emplace(std::move(*line));
+    is_lifeline_in_doubt_ = false;
+  }
+  if (welcome_.may_have_a_successor && !quiet_line_) {
+    if (auto line = open_beside(request::Watch{self.run})) quiet_line_.emplace(std::move(*line));
+  }
+}
+
+KeeperLine::~KeeperLine() {
+  if (!lifeline_) return;
+  lifeline_->send(Request(request::Vigil{self_, /*is_farewell=*/true}));
+  if (lifeline_->is_open() && !lifeline_->has_output()) lifeline_->end_in_order();
+}
+
+void KeeperLine::read_quiet_line() {
+  if (!quiet_line_) return;
+  while (const auto reply = quiet_line_->receive<Reply>()) {
+    if (const auto* const notice = std::get_if<reply::Notice>(&*reply)) notice_ = *notice;
+  }
+  if (quiet_line_->is_open()) return;
+  if (quiet_line_->state() == Line::State::ended) likely_end_ = notice_;
+  quiet_line_.reset();
+  notice_.reset();
+}
+
 bool KeeperLine::take_news() {
-  if (!hotline_) return false;
-  bool has_news = false;
-  while (read_hotline({})) has_news = true;
-  return has_news || !hotline_;
+  const bool had_a_line = line_.has_value();
+  if (await_answer({})) line_.reset();  // Nothing has been asked.
+  return std::exchange(has_news_, false) || (had_a_line && !line_);
 }
 
 void KeeperLine::sleep_until(Clock::time_point time, int bell) const {
-  const auto left = std::chrono::ceil<std::chrono::milliseconds>(time - Clock::now());
-  std::array<pollfd, 2> interests{{{hotline(), POLLIN, 0}, {bell, POLLIN, 0}}};
-  ::poll(interests.data(), interests.size(), static_cast<int>(std::max(left, 0ms).count()));
-}
-
-wire::Letter KeeperLine::send(wire::Letter letter, std::vector<wire::Member> relays) {
-  take_news();
-  if (must_look_) return call(std::move(letter), std::move(relays));
-  if (hotline_) hotline_->send(letter);
-  const Clock::time_point deadline = Clock::now() + hotline_timeout + call_time();
-  while (auto answer = read_hotline(deadline)) {
-    if (answer->greeting.verdict == wire::Verdict::busy)
-      return call(std::move(letter), std::move(relays));
-    if (Request{answer->greeting.is_retry} != Request::notice) return std::move(*answer);
-  }
-  drop_hotline();
-  return call(std::move(letter), std::move(relays));
-}
-
-bool KeeperLine::find_a_better_keeper(std::uint8_t following) {
-  if (following == full_following || Clock::now() < next_search_) return false;
-  const std::uint8_t present = following;
-  must_look_ = true;  // A job folder may name another by now.
-  for (const wire::Endpoint& other : resolve()) {
-    if (other == answered_at_) continue;
-    rpc_.call({other}, make_request(Request::inquire, 0), hotline_timeout + call_times_[0],
-              [&, other](const bootstrap::Outcome& outcome) {
-                const std::uint8_t theirs = outcome.message.greeting.is_retry;
-                if (!outcome.is(wire::Verdict::accepted) || theirs <= following) return;
-                following = theirs;
-                tried_first_ = other;
-              });
-  }
-  while (rpc_.has_calls() && following != full_following) rpc_.wait(Clock::now() + 50ms);
-  rpc_.abandon_calls();
-  next_search_ = Clock::now() + search_period;
-  return must_look_ = following > present;
-}
-
-wire::Letter KeeperLine::ask(Request request, std::uint64_t index, std::string report,
-                             const Relays& relays, const wire::Run& run) {
-  wire::Letter letter = make_request(request, index, keepers_life_, std::move(report));
-  letter.greeting.target_rank = letter.greeting.job_size = relays.job_size;
-  letter.greeting.sender.run = run;
-  wire::Letter answer = send(letter, relays.members);
-  const bool is_a_question =
-      request == Request::read || request == Request::wait || request == Request::inquire;
-  if (is_a_question && find_a_better_keeper(answer.greeting.is_retry))
-    answer = send(letter, relays.members);
-  const std::uint64_t life = answer.greeting.sender.life;
-  const std::uint64_t earlier = std::exchange(keepers_life_, life);
-  if (earlier != 0 && life != earlier) throw KeeperRestarted(answered_at_);
-  return answer;
+  std::array<pollfd, 2> interests{{{signal(), POLLIN, 0}, {bell, POLLIN, 0}}};
+  ::poll(interests.data(), interests.size(), has_news_ ? 0 : milliseconds_until(time));
 }
 
 }  // namespace landfall::membership

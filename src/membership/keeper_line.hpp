@@ -13,11 +13,9 @@
 #include "bootstrap/rpc/rpc_loop.hpp"
 #include "landfall/hosts.hpp"
 #include "landfall/options.hpp"
-#include "membership/hotline.hpp"
-#include "membership/lifelines.hpp"
+#include "membership/line.hpp"
+#include "membership/messages.hpp"
 #include "membership/relays.hpp"
-#include "membership/request.hpp"
-#include "wire/view_report.hpp"
 
 namespace landfall::membership {
 
@@ -33,7 +31,8 @@ inline constexpr const char* keeper_file = "keeper";
 /// Those of LANDFALL_KEEPER. Throws if it is malformed.
 std::vector<HostSlot> parse_keeper_places(std::string text);
 
-/// Makes blocking calls to a job's keeper.
+/// Makes blocking requests of a job's keeper, on one line that it dials again whenever that fails.
+/// A line through a relay serves one request, so that the next tries the direct link again.
 class KeeperLine {
  public:
   /// A call is given up as soon as `is_unwanted` says so.
@@ -42,23 +41,28 @@ class KeeperLine {
       std::function<bool()> is_unwanted = [] { return false; });
   KeeperLine(const KeeperLine&) = delete;
   KeeperLine& operator=(const KeeperLine&) = delete;
-  ~KeeperLine() {
-    drop_hotline();
-    drop_quiet_line();
-  }
+  ~KeeperLine();
 
-  /// Throws `KeeperUnreachable` if no keeper answers. `relays` are ranks that may put the call
-  /// through, if it does not connect.
-  wire::Letter call(wire::Letter letter, std::vector<wire::Member> relays = {});
-  /// The same, but it tries the hotline first.
-  wire::Letter send(wire::Letter letter, std::vector<wire::Member> relays = {});
+  /// Throws `KeeperUnreachable` if no keeper answers. `relays` may put it through, if the direct
+  /// link is dead.
+  Reply send(const Request& request, const Relays& relays = {});
   /// As `send`, but it throws `KeeperRestarted` if another keeper answers than before. Of
   /// several keepers, it asks the one that the ranks follow.
-  wire::Letter ask(Request request, std::uint64_t index, std::string report = {},
-                   const Relays& relays = {}, const wire::Run& run = {});
+  template <typename Question>
+  typename Question::Answer ask(const Question& question, const Relays& relays = {}) {
+    using Answer = typename Question::Answer;
+    Answer answer = expect<Answer>(send(question, relays));
+    if constexpr (requires { answer.following; }) {
+      if (find_a_better_keeper(answer.following)) answer = expect<Answer>(send(question, relays));
+    }
+    require_the_same_keeper();
+    return answer;
+  }
+  /// The identity of the one that `ask` has met, or 0.
+  [[nodiscard]] std::uint64_t keeper() const { return asked_keeper_; }
   /// Where the keeper last answered a direct call. All zeros if it has not.
   [[nodiscard]] const wire::Endpoint& answered_at() const { return answered_at_; }
-  /// How long a call takes, at least.
+  /// How long an answer takes, at least.
   [[nodiscard]] Clock::duration call_time() const { return std::ranges::min(call_times_); }
   /// Of the keeper that has just answered. Calls stay with one that is sure. Otherwise they look
   /// for another now and then, all ranks in the same order.
@@ -66,30 +70,47 @@ class KeeperLine {
   /// For a process that a sure keeper there has just let in.
   void begin_at(const wire::Endpoint& keeper) { tried_first_ = sure_at_ = keeper; }
 
-  /// Tries to open one, if there is none and the keeper has just accepted a direct call.
-  void keep_hotline();
-  /// -1 if there is none.
-  [[nodiscard]] int hotline() const { return hotline_ ? hotline_->socket() : -1; }
-  /// Whether the hotline has had a notice since it was last read, or has ended.
-  bool take_news();
-  /// Or until the hotline or the descriptor `bell` is readable.
-  void sleep_until(Clock::time_point time, int bell = -1) const;
+  /// For a rank that has just been answered. If the keeper asks for that, it opens the lines by
+  /// which each can see the other die.
+  void keep_watch(const wire::Member& self);
   /// The last notice of a keeper whose process has ended, once.
-  std::optional<wire::Greeting> take_end() { return std::exchange(certain_end_, std::nullopt); }
+  std::optional<reply::Notice> take_end() { return std::exchange(certain_end_, std::nullopt); }
+
+  /// It is readable when there may be news. -1 if there is no line.
+  [[nodiscard]] int signal() const { return line_ ? line_->interest().fd : -1; }
+  /// Whether the keeper has had news since its last answer, or the line has ended.
+  bool take_news();
+  /// Or until there may be news, or the descriptor `bell` is readable.
+  void sleep_until(Clock::time_point time, int bell = -1) const;
 
  private:
-  bootstrap::Outcome dial(const bootstrap::Endpoints& endpoints, wire::Letter letter,
-                          Clock::duration timeout, std::vector<wire::Member> relays = {});
-  std::optional<wire::Letter> read_hotline(Clock::time_point deadline);
-  void drop_hotline();
-  std::optional<Hotline> open_hotline(bool is_quiet);
+  template <typename Answer>
+  static Answer expect(Reply reply) {
+    if (!std::holds_alternative<Answer>(reply)) throw_unexpected(reply);
+    return std::get<Answer>(std::move(reply));
+  }
+  [[noreturn]] static void throw_unexpected(const Reply& reply);
+  void require_the_same_keeper();
+
+  /// Returns early, with nothing, once `is_needless` says so.
+  bootstrap::Outcome dial(const bootstrap::Endpoints& endpoints, const Relays& relays,
+                          Clock::duration timeout, absl::FunctionRef<bool()> is_needless);
+  /// The present line may still answer meanwhile, and is then kept.
+  std::optional<Reply> send_anew(const Request& request, const bootstrap::Endpoints& endpoints,
+                                 const Relays& relays, Clock::duration timeout);
+  /// Gives up once nothing has moved for `patience`.
+  std::optional<Reply> await_answer(Clock::duration patience);
+  void note_keeper(const bootstrap::Outcome& call);
+  /// Another line to the keeper that has just answered.
+  std::optional<Line> open_beside(const Request& purpose);
   void read_quiet_line();
-  void drop_quiet_line();
+  /// Of those at these addresses that answer soon. It may end once one is sure and followed.
+  std::vector<Backing> inquire(const bootstrap::Endpoints& endpoints, const wire::Run& run);
   void read_folder();
   /// The next call tries every other address before the one that last answered.
   void pass_over();
   /// If another has a larger following than the one that has just answered, calls go there next.
-  bool find_a_better_keeper(std::uint8_t following);
+  bool find_a_better_keeper(std::uint32_t following);
   /// One that is sure and followed, or else the first of those that can do without the most
   /// holders. All zeros if there is neither.
   wire::Endpoint find_likeliest_keeper();
@@ -104,23 +125,23 @@ class KeeperLine {
   Clock::duration timeout_;
   wire::Endpoint answered_at_{};
   wire::Endpoint tried_first_{}, tried_last_{}, sure_at_{};
-  bool must_look_ =
-      true;  ///< The next request goes by a call, and to addresses that are read anew.
+  bool must_look_ = true;  ///< The next request goes to addresses that are read anew.
   std::optional<Clock::time_point> next_look_;
   unsigned vain_looks_ = 0;
   Clock::time_point next_search_{};
   std::array<Clock::duration, 2> call_times_{};
-  wire::Run run_{};                ///< Of the last caller.
-  std::uint64_t direct_life_ = 0;  ///< The keeper that answered the last call, if directly.
-  std::uint64_t last_life_ = 0;    ///< The last that has answered by any route.
-  Lifeline lifeline_;
-  std::optional<Hotline> hotline_, quiet_line_;
-  bool wants_a_quiet_line_ = false;
-  std::uint64_t hotlines_life_ = 0;  ///< The keeper that was last asked for a hotline.
-  Clock::time_point next_hotline_{}, next_quiet_line_{};
-  /// A hotline's last notice: while it is open, once it has ended, and once a call has agreed.
-  std::optional<wire::Greeting> notice_, quiet_notice_, likely_end_, certain_end_;
-  std::uint64_t keepers_life_ = 0;
+  std::optional<Line> line_, lifeline_, quiet_line_;
+  // Of the keeper at the other end of those.
+  std::uint64_t keeper_ = 0;
+  Welcome welcome_;
+  bool is_direct_ = false;
+  bool has_news_ = false;
+  bool is_lifeline_in_doubt_ = false;
+  Clock::time_point next_watch_{};
+  wire::Member self_{};  ///< Of a rank that reports.
+  /// The last notice: while its line is open, once that has ended, and once a call has agreed.
+  std::optional<reply::Notice> notice_, likely_end_, certain_end_;
+  std::uint64_t asked_keeper_ = 0;
 };
 
 }  // namespace landfall::membership

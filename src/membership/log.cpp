@@ -5,7 +5,7 @@
 namespace landfall::membership {
 namespace {
 
-/// A keeper may answer the next read before it has taken in an offer, but not time and again.
+/// A shared folder may be slow to show what the keeper has written, but not time and again.
 constexpr unsigned most_ignored_offers = 100;
 
 }  // namespace

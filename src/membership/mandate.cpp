@@ -42,7 +42,7 @@ bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire:
             report.call_ms * 1ms};
   if (!is_own_(sender.endpoint.address)) alone_since_.reset();
   longest_outage_ = std::max<Clock::duration>(longest_outage_, report.peer_timeout_ms * 5ms);
-  for (const Rank rank : report.closed) {
+  for (const Rank rank : report.closed.ranks()) {
     if (job_.is_held_since(rank, report.changes)) ended_.insert(job_.roster()[rank].life);
   }
   if (is_sure_) review();
@@ -83,7 +83,7 @@ bool Mandate::is_gone(const wire::Member& process) const {
 
 bool Mandate::is_heard(const wire::Member& process, Clock::time_point now) const {
   const auto pledge = pledges_.find(process.life);
-  return pledge != pledges_.end() && now - pledge->second.heard_at < longest_silence(job_.size()) &&
+  return pledge != pledges_.end() && now - pledge->second.heard_at < longest_silence &&
          job_.holds(process) && !is_dead(process);
 }
 
@@ -279,7 +279,7 @@ bool Mandate::awaits_an_outages_end(Clock::time_point now) {
 
 Stance::Kind Mandate::stance_of(const wire::Member& process, Clock::time_point now) const {
   if (is_gone(process)) return Stance::Kind::ended;
-  const Clock::duration lately = std::max<Clock::duration>(2s, 4 * busy_report_period(job_.size()));
+  const Clock::duration lately = 2s;
   const auto pledge = pledges_.find(process.life);
   if (pledge != pledges_.end() &&
       now - pledge->second.heard_at < lately + 2 * pledge->second.call_time)
@@ -394,7 +394,7 @@ bool Mandate::is_unkept(Clock::time_point now) {
       std::ranges::any_of(holders, has_spoken)) {
     all_reached_at_ = now;
   }
-  return now - all_reached_at_.value_or(now) > longest_silence(job_.size());
+  return now - all_reached_at_.value_or(now) > longest_silence;
 }
 
 bool Mandate::admit(const Entry& entry, Clock::time_point now) {

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
-#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -80,7 +81,7 @@ class Mandate {
   [[nodiscard]] std::size_t dead_holders() const;
   /// Since when a majority has answered this keeper, if one has. Ranks may take a lease from that.
   [[nodiscard]] std::optional<Clock::time_point> answered_since() const { return answered_since_; }
-  /// See `Request::census`.
+  /// See `request::Census`.
   [[nodiscard]] std::vector<wire::Standing> census(Clock::time_point heard_since) const;
   [[nodiscard]] Backing backing(Clock::time_point now) const;
   /// Whether ranks that have not asked may be told whom the log has ended.
@@ -161,8 +162,8 @@ class Mandate {
   bool follows_a_sure_keeper_ = false;
   bool was_unkept_ = false;  ///< At the last entry that was offered.
   // By life.
-  std::map<std::uint64_t, Pledge> pledges_;
-  std::map<std::uint64_t, Answer> answers_;  ///< To its calls.
+  absl::flat_hash_map<std::uint64_t, Pledge> pledges_;
+  absl::flat_hash_map<std::uint64_t, Answer> answers_;  ///< To its calls.
   std::set<std::uint64_t> told_, ended_, declared_dead_, excused_, refused_, succeeded_on_its_host_;
 };
 

@@ -40,9 +40,8 @@ class EndWatch {
       next_call_ = Clock::now() + call_period;
     }
     const Clock::time_point end = Clock::now() + duration;
-    do {
-      rpc_.wait(end, keeper.hotline());
-    } while (Clock::now() < end && !keeper.take_news());
+    while (Clock::now() < end && !keeper.take_news()) rpc_.wait(end, keeper.signal());
+    rpc_.wait(Clock::now());
   }
 
   [[nodiscard]] bool has_ended() const {
@@ -197,10 +196,10 @@ Rank await_vacancy(const Options& options) {
     try {
       // A job folder has no secret until the first rank has come.
       if (!keeper) keeper.emplace(options, secret_of(options));
-      const wire::Letter answer = keeper->ask(Request::wait, log.length(), {}, relays());
-      for (const Entry& entry : decode(answer.report, "the keeper's answer")) log.apply(entry);
-      keeper->keep_hotline();
-      if (!answer.report.empty()) continue;  // There may be more.
+      const std::string entries =
+          keeper->ask(request::Read{log.length(), /*is_spare=*/true}, relays()).entries;
+      for (const Entry& entry : decode(entries, "the keeper's answer")) log.apply(entry);
+      if (!entries.empty()) continue;  // There may be more.
     } catch (const KeeperUnreachable& error) {
       problem = error.what();
     } catch (const Exception& error) {

@@ -108,45 +108,36 @@ class RemoteStorage final : public Storage {
       : line_(options, secret), find_relays_(std::move(find_relays)) {}
 
   std::vector<Entry> read(std::uint64_t from) override {
-    return decode(line_.ask(Request::read, from, {}, find_relays_()).report, "the keeper's answer");
+    return decode(ask(request::Read{from}).entries, "the keeper's answer");
   }
 
   void offer(std::uint64_t index, const Entry& entry) override {
-    // The keeper answers before it has the entry. So a refusal shows only in the index's staying
-    // free, and one look at that may come too early.
-    repeats_ = std::exchange(last_index_, std::nullopt) == index ? repeats_ + 1 : 0;
-    if (repeats_ > 3) {
-      backing({});  // The answer shows whether the ranks follow another keeper.
-      throw EntryRefused();
+    // A refusal makes the keeper call the ranks that it does not hear.
+    for (int tries = 0; tries < 4; ++tries) {
+      if (tries > 1) std::this_thread::sleep_for(25ms);
+      if (!ask(request::Offer{line_.keeper(), index, encode(entry)}).is_refused) return;
     }
-    if (repeats_ > 1) std::this_thread::sleep_for(25ms);
-    line_.ask(Request::offer, index, encode(entry), find_relays_());
-    last_index_ = index;
+    backing({});  // The answer shows whether the ranks follow another keeper.
+    throw EntryRefused();
   }
 
-  void tell_of_ends(Request request, const std::vector<wire::Member>& processes) override {
-    wire::Letter letter;
-    letter.enclose(processes);
-    line_.ask(request, 0, std::move(letter.report), find_relays_());
-  }
-
-  Backing backing(const wire::Run& run) override {
-    const wire::Letter answer = line_.ask(Request::inquire, 0, {}, find_relays_(), run);
-    return {answer.greeting.session, answer.enclosed<wire::Member>()};
-  }
+  void tell_of_ends(const request::Ends& ends) override { ask(ends); }
+  Backing backing(const wire::Run& run) override { return ask(request::Inquire{run}); }
 
   std::vector<wire::Standing> census(const wire::Run& run, Clock::duration lately) override {
-    return line_.ask(Request::census, lately / 1ms, {}, find_relays_(), run)
-        .enclosed<wire::Standing>();
+    return ask(request::Census{run, static_cast<std::uint32_t>(lately / 1ms)}).standings;
   }
 
   [[nodiscard]] wire::Endpoint keeper() const override { return line_.answered_at(); }
 
  private:
+  template <typename Question>
+  typename Question::Answer ask(const Question& question) {
+    return line_.ask(question, find_relays_());
+  }
+
   KeeperLine line_;
   std::function<Relays()> find_relays_;
-  std::optional<std::uint64_t> last_index_;
-  unsigned repeats_ = 0;
 };
 
 /// A job folder, for writers other than its keeper. The folder may be an old copy, and only a
@@ -201,9 +192,7 @@ class GuardedFolder final : public Storage {
 
   [[nodiscard]] bool names_a_keeper() const override { return folder_.has(keeper_file); }
 
-  void tell_of_ends(Request request, const std::vector<wire::Member>& processes) override {
-    reach_keeper_()->tell_of_ends(request, processes);
-  }
+  void tell_of_ends(const request::Ends& ends) override { reach_keeper_()->tell_of_ends(ends); }
 
   Backing backing(const wire::Run& run) override {
     return keeper_ ? keeper_->backing(run) : Backing{};

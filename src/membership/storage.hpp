@@ -10,18 +10,11 @@
 #include "landfall/error.hpp"
 #include "landfall/options.hpp"
 #include "membership/entry.hpp"
+#include "membership/messages.hpp"
 #include "membership/relays.hpp"
-#include "membership/request.hpp"
 #include "wire/greeting.hpp"
 
 namespace landfall::membership {
-
-/// How far the ranks of a job stand behind its log.
-struct Backing {
-  /// No keeper can take over without so many of the job's changes of holders.
-  std::uint64_t changes = UINT64_MAX;
-  std::vector<wire::Member> unheard{};  ///< The processes whose word the keeper lacks.
-};
 
 /// Where the entries of a log are. It gives each index to one entry, for good.
 class Storage {
@@ -34,11 +27,11 @@ class Storage {
   virtual void offer(std::uint64_t index, const Entry& entry) = 0;
   /// If not, a writer must ask the ranks whether this is an old copy.
   [[nodiscard]] virtual bool names_a_keeper() const { return true; }
-  /// Makes that request of the keeper, if there is one: `declare_dead`, `excuse` or `withdraw`.
-  virtual void tell_of_ends(Request, const std::vector<wire::Member>&) {}
+  /// Tells the keeper, if there is one.
+  virtual void tell_of_ends(const request::Ends&) {}
   /// It is complete unless the entries went to a keeper that may have been replaced.
   virtual Backing backing(const wire::Run&) { return {}; }
-  /// See `Request::census`.
+  /// See `request::Census`.
   virtual std::vector<wire::Standing> census(const wire::Run&, Clock::duration /*lately*/) {
     return {};
   }

@@ -51,7 +51,7 @@ enum class Purpose : std::uint8_t {
   join,     ///< A running node answers `running`, and a report of every Member.
   fence,    ///< Its report lists the log's vacancies, and the answer's lists `Standing`s.
   health,   ///< Carries heartbeats and news, whatever the state of the session.
-  log,      ///< Reads the job's log from its keeper, and may offer an entry.
+  log,      ///< Opens a line to the job's keeper. See membership/messages.hpp.
   // These concern routes.
   trial,      ///< Tests a route. `session` is its `Route::Kind`, plus the rank of any relay.
   call_back,  ///< The acceptor asked for it, for its dial `session`. The two then swap roles.

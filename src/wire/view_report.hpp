@@ -3,12 +3,12 @@
 #include <cstdint>
 #include <optional>
 #include <string>
-#include <string_view>
-#include <vector>
+#include <tuple>
 
 #include "landfall/types.hpp"
 #include "wire/layout.hpp"
 #include "wire/member.hpp"
+#include "wire/rank_set.hpp"
 
 namespace landfall::wire {
 
@@ -27,7 +27,7 @@ struct Legacy {
   bool operator==(const Legacy&) const = default;
 };
 
-/// The answer to a report begins with this. The entries that the rank lacks follow it.
+/// What the keeper says to every rank of a job alike.
 struct KeepersWord {
   enum class Standing : std::uint32_t {
     gathering,  ///< It lacks only the pledges of processes that have had no view yet.
@@ -56,9 +56,10 @@ struct Commit {
   std::string note{};
 
   bool operator==(const Commit&) const = default;
+  static auto fields(auto& m) { return std::tie(m.view, m.number, m.note); }
 };
 
-/// What a rank tells the keeper. docs/design/views.md gives the format.
+/// What a rank tells the keeper.
 struct ViewReport {
   /// The ranks in these lists mean the processes that held them after so many changes.
   std::uint64_t changes = 0;
@@ -67,16 +68,16 @@ struct ViewReport {
   /// It waits for the next, and is in session with every process that holds a rank.
   bool is_ready = false;
   std::uint32_t peer_timeout_ms = 0;
-  std::vector<Rank> unreachable{};
-  std::vector<Rank> closed{};
+  RankSet unreachable{};
+  RankSet closed{};
   /// Those with which a session has failed since that view began. Only a ready rank lists them.
-  std::vector<Rank> broken{};
+  RankSet broken{};
   std::optional<Commit> commit{};
   Legacy legacy{};
   std::uint64_t keeper = 0;   ///< The identity of the one to which the rank is pledged, or 0.
   std::uint64_t term = 0;     ///< Of that pledge.
   bool is_settling = false;   ///< It waits only for the others to hear of the newest view.
-  std::uint32_t call_ms = 0;  ///< How long its calls to the keeper have lately taken.
+  std::uint32_t call_ms = 0;  ///< How long the keeper's answers have lately taken.
   bool uses_views = true;     ///< Until its program does, the report is only a pledge.
   bool knows_a_sure_keeper = false;  ///< The rank has been pledged to one, now or earlier.
   bool knows_more = false;  ///< A fence has told it of an ending that its copy of the log lacks.
@@ -86,10 +87,12 @@ struct ViewReport {
   std::uint64_t answered_round = 0;
 
   bool operator==(const ViewReport&) const = default;
+  static auto fields(auto& m) {
+    return std::tie(m.changes, m.view, m.is_over, m.is_ready, m.peer_timeout_ms, m.unreachable,
+                    m.closed, m.broken, m.commit, m.legacy, m.keeper, m.term, m.is_settling,
+                    m.call_ms, m.uses_views, m.knows_a_sure_keeper, m.knows_more,
+                    m.vouched_changes, m.answered_round);
+  }
 };
-
-std::string encode(const ViewReport& report);
-/// Empty if the bytes are no report.
-std::optional<ViewReport> decode_view_report(std::string_view bytes);
 
 }  // namespace landfall::wire

@@ -1,7 +1,6 @@
 #include <cstdlib>
 
 #include "membership/desk.hpp"
-#include "membership/request.hpp"
 #include "tests/sim/choices.hpp"
 
 namespace landfall::membership {
@@ -18,9 +17,7 @@ class Callers {
 
   void play() {
     while (!script_.is_over()) {
-      const wire::Letter letter = some_letter();
-      if (desk_.answer(letter.greeting, now_).greeting.verdict == wire::Verdict::accepted)
-        take(letter);
+      take(some_request());
       if (script_.one_in(16)) desk_.note_end(some_member(), /*is_to_be_retired=*/true);
       now_ += script_.pick<Clock::duration>({1ms, 100ms, 1s, 20s});
       desk_.decide(now_);
@@ -29,15 +26,15 @@ class Callers {
   }
 
  private:
-  void take(const wire::Letter& letter) try { desk_.take(letter, now_); } catch (const Exception&) {
+  void take(Request request) try { desk_.answer(std::move(request), now_); } catch (const Exception&) {
     return;
   }
 
   void read_back() {
     History copy;
     while (copy.length() < desk_.log().length()) {
-      const wire::Letter read = make_request(Request::read, copy.length());
-      for (const Entry& entry : decode(desk_.answer(read.greeting, now_ + 1h).report, "the answer"))
+      const Reply answer = desk_.answer(request::Read{copy.length()}, now_ + 1h);
+      for (const Entry& entry : decode(std::get<reply::Entries>(answer).entries, "the answer"))
         copy.apply(entry);
     }
     for (std::size_t index = 0; index < desk_.log().jobs().size(); ++index) {
@@ -51,17 +48,21 @@ class Callers {
     return desk_.log().jobs().empty() ? no_job_ : desk_.log().jobs().back();
   }
 
-  wire::Letter some_letter() {
-    const auto request = script_.one_in(2) ? Request::report : Request(script_.below(11));
+  Request some_request() {
     const Transcript& copy = job().transcript();
-    const std::uint64_t length = request == Request::offer ? desk_.log().length() : copy.length();
-    wire::Letter letter = make_request(request, script_.mostly(length));
-    letter.greeting.target_life =
-        script_.mostly(request == Request::offer ? identity : copy.digest(length));
-    letter.greeting.sender = some_member();
-    letter.report = request == Request::report ? encode(some_report()) : encode(some_entry());
-    if (script_.one_in(32)) letter.report.resize(script_.below(256));
-    return letter;
+    const std::uint64_t length = script_.mostly(copy.length());
+    const std::uint64_t digest = script_.mostly(copy.digest(copy.length()));
+    const wire::Member member = some_member();
+    if (script_.one_in(2)) return request::Report{member, length, digest, some_report()};
+    std::string entry = encode(some_entry());
+    if (script_.one_in(32)) entry.resize(script_.below(256));
+    return script_.pick<Request>(
+        {request::Read{length, script_.one_in(2)},
+         request::Offer{script_.mostly(identity), script_.mostly(desk_.log().length()), entry},
+         request::Restore{member.run, length, digest, entry},
+         request::Inquire{member.run},
+         request::Ends{request::Ends::Kind(script_.below(4)), {member}},
+         request::Census{member.run, script_.mostly(2000U)}});
   }
 
   wire::Member some_member() {
@@ -104,9 +105,9 @@ class Callers {
             .term = script_.mostly<std::uint64_t>(1)};
   }
 
-  std::vector<Rank> some_ranks() {
-    std::vector<Rank> ranks;
-    while (script_.one_in(4)) ranks.push_back(script_.mostly(script_.below(most_ranks + 1)));
+  RankSet some_ranks() {
+    RankSet ranks;
+    while (script_.one_in(4)) ranks.insert(script_.below(script_.one_in(8) ? 200 : most_ranks + 1));
     return ranks;
   }
 

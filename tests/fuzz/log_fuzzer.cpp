@@ -4,7 +4,6 @@
 #include "membership/history.hpp"
 #include "wire/checksum.hpp"
 #include "wire/layout.hpp"
-#include "wire/view_report.hpp"
 
 using namespace landfall;
 
@@ -27,13 +26,10 @@ void read_log(std::string_view bytes) try {
 
 }  // namespace
 
-/// Any bytes are refused, or give log entries or a view report that survive being written again.
+/// Any bytes are refused, or give log entries that survive being written again.
 /// They are also read with a checksum after them, which lets one entry through.
 extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   std::string bytes(data, size);
-  const auto report = wire::decode_view_report(bytes);
-  if (report && wire::decode_view_report(encode(*report)) != report) std::abort();
-
   read_log(bytes);
   wire::append(bytes, wire::bytes_of(wire::checksum(std::as_bytes(std::span(bytes)))));
   read_log(bytes);

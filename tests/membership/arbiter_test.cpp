@@ -100,9 +100,7 @@ class Model {
   };
 
   [[nodiscard]] Clock::time_point now() const { return Clock::time_point(1h) + tick_ * 100ms; }
-  [[nodiscard]] Tick idle_period() const {
-    return static_cast<Tick>(idle_report_period(cut_.size) / 100ms);
-  }
+  static Tick idle_period() { return static_cast<Tick>(report_period / 100ms); }
 
   wire::ViewReport take_stock(Rank from) {
     Process& process = ranks_[from];
@@ -117,7 +115,7 @@ class Model {
           (from < cut_.cut_off) != (to < cut_.cut_off) && tick_ >= 0 && tick_ < regained;
       if (runs_[to] && !is_cut) process.proofs[to] = process.clock;
       if (process.clock - process.proofs[to] >= verdict || (flaps && to == from + 1)) {
-        report.unreachable.push_back(to);
+        report.unreachable.insert(to);
       } else if (process.proofs[to] <= process.heard_of_round) {
         report.answered_round = 0;
       }
@@ -222,22 +220,49 @@ TEST(Blame, IsNotHeldOffByALinkThatComesAndGoes) {
   EXPECT_LE(retirement.time, verdict + 30);
 }
 
-TEST(Blame, FallsOnAQuarterOfALargeJobAtOnce) {
-  constexpr Rank size = 2048;
-  std::vector<Gap> gaps;
-  for (Rank inside = 0; inside < size / 4; ++inside) {
-    for (Rank outside = size / 4; outside < size; ++outside)
-      gaps.insert(gaps.end(), {{inside, outside, {}}, {outside, inside, {}}});
+/// The rule in its plainest form: one rank at a time, with everything counted afresh.
+Ranks retire_one_by_one(const std::vector<Gaps>& gaps, Clock::time_point confirmed_since) {
+  Ranks staying = ranks_below(static_cast<Rank>(gaps.size()));
+  for (Ranks retired;; std::erase(staying, retired.back())) {
+    std::pair<int, Rank> worst{0, 0};
+    for (const Rank one : staying) {
+      int count = 0;
+      bool is_confirmed = false;
+      for (const Rank other : staying) {
+        for (const auto& [from, to] : {std::pair(one, other), std::pair(other, one)}) {
+          count += gaps[from].all().contains(to) ? 1 : 0;
+          is_confirmed |= gaps[from].since(confirmed_since).contains(to);
+        }
+      }
+      if (is_confirmed) worst = std::max(worst, std::pair(count, one));
+    }
+    if (worst.first == 0) return retired;
+    retired.push_back(worst.second);
   }
-  Dispute dispute;
-  const auto settle = [&](Clock::duration time) {
-    return dispute.settle(gaps, size, {Clock::time_point(time), 1, true, 1s},
-                          [](Rank) { return true; });
-  };
-  EXPECT_THAT(settle(1s), IsEmpty());
-  Ranks retired = settle(2s);
-  std::ranges::sort(retired);
-  EXPECT_EQ(retired, ranks_below(size / 4));
+}
+
+TEST(Blame, FallsOnManyAtOnceAsItWouldOnEachInTurn) {
+  for (unsigned seed = 1; seed <= 40; ++seed) {
+    std::mt19937 random(seed);
+    const auto size = static_cast<Rank>(2 + random() % 100);
+    const auto sides = 1 + random() % 3;
+    std::vector<Gaps> gaps(size);
+    for (Rank from = 0; from < size; ++from) {
+      RankSet lost;
+      for (const auto time : {1s, 3s}) {
+        for (Rank to = 0; to < size; ++to) {
+          const bool is_cut = from * from % 7 % sides != to * to % 7 % sides;
+          if (from != to && (is_cut || random() % (seed * 5) == 0)) lost.insert(to);
+        }
+        gaps[from].note(lost, Clock::time_point(time));
+      }
+    }
+    const Clock::time_point confirmed_since(2s);
+    ASSERT_EQ(fewest_to_retire(gaps, RankSet(ranks_below(size)), confirmed_since,
+                               [](Rank) { return true; }),
+              retire_one_by_one(gaps, confirmed_since))
+        << "seed " << seed;
+  }
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 #include "membership/keeper.hpp"
 
 #include <sched.h>
-#include <sys/socket.h>
 
 #include <fstream>
 #include <future>
@@ -42,25 +41,8 @@ TEST(SerialKeeper, TakesOffersFromACallerThatAlwaysWinsItsCore) {
     const auto storage = membership::storage_of(launch);
     storage->read(0);
     storage->offer(0, {});
-    // The first read may be answered while the offer is still on its way.
-    storage->read(0);
     EXPECT_EQ(storage->read(0).size(), 1U);
   }).get();
-}
-
-TEST(Lifelines, ShowACrashBetweenAReportAndItsMark) {
-  membership::Lifelines lifelines;
-  std::array<os::Descriptor, 2> ranks_ends;
-  for (os::Descriptor& end : ranks_ends) {
-    std::array<int, 2> pair{};
-    ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM, 0, pair.data()), 0);
-    end = os::Descriptor(pair[0]);
-    lifelines.hold({.life = 1}, std::make_shared<os::Descriptor>(pair[1]));
-  }
-  ASSERT_EQ(::send(ranks_ends[0].get(), "", 1, 0), 1);
-  EXPECT_TRUE(lifelines.find_ends().empty());
-  ranks_ends = {};
-  EXPECT_EQ(lifelines.find_ends().size(), 1U);
 }
 
 TEST(Retire, EndsALiveRankEverywhereAndLetsAReplacementIn) {

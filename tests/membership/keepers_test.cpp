@@ -6,8 +6,8 @@
 
 #include "membership/desk.hpp"
 #include "membership/follower.hpp"
-#include "membership/request.hpp"
 #include "tests/support/temporary_folder.hpp"
+#include "wire/codec.hpp"
 
 namespace landfall::membership {
 namespace {
@@ -15,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
+using End = request::Ends::Kind;
 using Fate = Follower::Fate;
 using Kind = Entry::Kind;
 using Ranks = std::vector<Rank>;
@@ -75,9 +76,7 @@ class Keepers : public testing::Test {
 
   bool offer(Desk& desk, const Entry& entry) {
     const std::uint64_t index = desk.log().length();
-    desk.take(
-        make_request(Request::offer, index, desk.notice({}).greeting.sender.life, encode(entry)),
-        now);
+    desk.answer(request::Offer{desk.identity(), index, encode(entry)}, now);
     return desk.log().length() > index;
   }
 
@@ -95,15 +94,11 @@ class Keepers : public testing::Test {
   }
 
   std::uint64_t backed_changes(Desk& desk) {
-    wire::Greeting inquiry = make_request(Request::inquire, 0).greeting;
-    inquiry.sender = process(0);
-    return desk.answer(inquiry, now).greeting.session;
+    return std::get<Backing>(desk.answer(request::Inquire{process(0).run}, now)).changes;
   }
 
-  void declare_dead(Desk& desk, const Roster& dead, Request word = Request::excuse) {
-    wire::Letter letter = make_request(word, 0);
-    letter.enclose(dead);
-    desk.take(letter, now);
+  void declare_dead(Desk& desk, const Roster& dead, End word = End::excused) {
+    desk.answer(request::Ends{word, dead}, now);
   }
 
   void call(Desk& desk, Rank rank) {
@@ -112,16 +107,13 @@ class Keepers : public testing::Test {
     report.peer_timeout_ms = member.peer_timeout_ms;
     report.uses_views = member.uses_views;
     report.commit = member.commit;
-    report.closed = member.closed;
+    report.closed = RankSet(member.closed);
     std::erase_if(member.unreachable,
                   [&](Rank each) { return !member.follower.job().is_held(each); });
-    report.unreachable = member.unreachable;
+    report.unreachable = RankSet(member.unreachable);
     if (member.has_every_verdict) report.answered_round = member.follower.word().round;
     report.is_ready = member.is_asking && report.unreachable.empty();
-    const wire::Letter letter = member.follower.call_with(report);
-    const wire::Letter answer = desk.answer(letter.greeting, now);
-    if (answer.greeting.verdict == wire::Verdict::accepted) desk.take(letter, now);
-    member.follower.take(answer);
+    member.follower.take(desk.answer(member.follower.call_with(report), now));
     if (member.is_asking && member.follower.take_new_view() != nullptr) member.is_asking = false;
   }
 
@@ -155,7 +147,7 @@ class Keepers : public testing::Test {
   }
 
   void see_end_of(const Desk& desk) {
-    for (Member& member : members) member.follower.note_end(desk.notice(process(0).run).greeting);
+    for (Member& member : members) member.follower.note_end(desk.notice(process(0).run));
   }
 
   static Ranks retired_by(const Desk& desk) {
@@ -243,14 +235,14 @@ TEST_F(Keepers, BringNoOlderViewBackOnTheWordThatRanksAreDead) {
   Desk& first = start_job(2, /*keepers_host=*/0);
   ASSERT_EQ(next_view(first, {0}), 2U);
   Desk& second = start_keeper(2);
-  declare_dead(second, {process(0)}, Request::declare_dead);
+  declare_dead(second, {process(0)}, End::dead);
   EXPECT_EQ(next_view(second, {1}), 1U);
 }
 
 TEST_F(Keepers, MakeDoWithHalfOfTheWitnessesOnTheWordThatTheRestAreDead) {
   see_end_of(start_job(2));
   Desk& second = start_keeper(2);
-  declare_dead(second, {process(0)}, Request::declare_dead);
+  declare_dead(second, {process(0)}, End::dead);
   EXPECT_EQ(next_view(second, {1}), 2U);
 }
 
@@ -698,10 +690,11 @@ TEST_F(Keepers, LearnALongLogInSmallPiecesFromOneRankAtATime) {
   Desk& second = start_keeper();
   for (const Rank rank : all) {
     call(second, rank);
-    const wire::Letter piece = members[rank].follower.call_with({});
-    EXPECT_LT(piece.report.size(), 2 * piece_bytes);
-    EXPECT_EQ(second.answer(piece.greeting, now).greeting.verdict == wire::Verdict::accepted,
-              rank == 0);
+    call(second, rank);
+    const Request next = members[rank].follower.call_with({});
+    const auto* const piece = std::get_if<request::Restore>(&next);
+    EXPECT_EQ(piece != nullptr && !piece->entries.empty(), rank == 0);
+    EXPECT_LT(wire::pack(next).size(), 2 * piece_bytes);
   }
   EXPECT_EQ(next_view(second, all), 2U);
   EXPECT_EQ(last_commit(0), 100U);

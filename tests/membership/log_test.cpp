@@ -13,7 +13,6 @@
 #include "membership/keeper.hpp"
 #include "membership/keeper_line.hpp"
 #include "membership/kept_folder.hpp"
-#include "membership/request.hpp"
 #include "membership/roll_call.hpp"
 #include "membership/suspicion.hpp"
 #include "tests/support/temporary_folder.hpp"
@@ -162,12 +161,8 @@ TEST(Decisions, AreNoneThatTheLogWouldIgnore) {
 
   const auto storage = storage_for_keeper({});
   Desk desk(storage, 1);
-  desk.take(make_request(Request::offer, 0, 1, encode({Kind::found, founders()})), {});
-  wire::Letter report =
-      make_request(Request::report, 0, 0,
-                   encode(wire::ViewReport{.commit = wire::Commit{0, 1}, .keeper = 1, .term = 1}));
-  report.greeting.sender = process(0);
-  desk.take(report, {});
+  desk.answer(request::Offer{1, 0, encode({Kind::found, founders()})}, {});
+  desk.answer(request::Report{process(0), 0, 0, {.commit = wire::Commit{0, 1}, .keeper = 1, .term = 1}}, {});
   storage->offer(1, {Kind::found, founders()});
   desk.decide({});
   EXPECT_EQ(desk.log().length(), 2);

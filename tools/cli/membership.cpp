@@ -28,6 +28,7 @@ namespace landfall::cli {
 namespace {
 
 using namespace std::chrono_literals;
+using End = membership::request::Ends::Kind;
 
 void serve_until_obsolete(membership::Keeper& keeper) {
   bool has_told_of_abort = false;
@@ -162,7 +163,7 @@ class Scribe {
     membership::require_a_witness(rpc_, log_, newest, going);
     LastCopies copies(rpc_, log_, newest);
     if (are_dead) copies.spare(going, are_dead);
-    if (are_dead && last_commit.empty()) tell_the_keeper(membership::Request::declare_dead, named);
+    if (are_dead && last_commit.empty()) tell_the_keeper(End::dead, named);
     membership::Canvass canvass(rpc_, log_, newest);
     const auto on_word = [are_dead](const membership::Roster&) {
       return are_dead ? membership::Entry::declared : membership::Entry::unknown;
@@ -175,11 +176,11 @@ class Scribe {
     if (!are_dead) canvass.ask(going);
     // A keeper that has just started may be about to hear from the ranks.
     const Clock::time_point end =
-        Clock::now() + membership::idle_report_period(newest.size()) + patience;
+        Clock::now() + membership::report_period + patience;
     for (;; std::this_thread::sleep_for(100ms)) {
       log_.refresh();
       const bool is_vouched_for = last_commit == last_commit_of(newest);
-      if (is_vouched_for) tell_the_keeper(membership::Request::excuse, named);
+      if (is_vouched_for) tell_the_keeper(End::excused, named);
       if ((is_vouched_for || last_commit.empty()) && try_to_retire(going, on_evidence) &&
           (!are_dead || awaited_founders(newest, listed).empty()))
         break;
@@ -223,11 +224,10 @@ class Scribe {
     membership::KeeperLine line(job_, secret_);
     for (auto stage = stages.rbegin(); stages.size() > 1 && stage != stages.rend(); ++stage) {
       const membership::Job& job = *stage;
-      const wire::Letter answer =
-          line.ask(membership::Request::inquire, 0, {}, relays_(), job.run());
-      const std::size_t silent = answer.enclosed<wire::Member>().size();
+      const auto answer = line.ask(membership::request::Inquire{job.run()}, relays_());
+      const std::size_t silent = answer.unheard.size();
       const bool is_last = stage == stages.rbegin();
-      const std::size_t ended = is_last ? 0 : answer.greeting.target_life;
+      const std::size_t ended = is_last ? 0 : answer.dead_holders;
       if ((is_last && silent == 0) || 2 * (silent + ended) < job.holders().size()) return job;
     }
     return log_.jobs().back();
@@ -240,8 +240,7 @@ class Scribe {
   membership::Roster awaited_founders(const membership::Job& job,
                                       const std::vector<Rank>& ranks) try {
     membership::KeeperLine line(job_, secret_);
-    const auto unheard = line.ask(membership::Request::inquire, 0, {}, relays_(), job.run())
-                             .enclosed<wire::Member>();
+    const auto unheard = line.ask(membership::request::Inquire{job.run()}, relays_()).unheard;
     membership::Roster founders;
     std::ranges::copy_if(unheard, std::back_inserter(founders), [&](const wire::Member& each) {
       return each.is_vacancy() && std::ranges::count(ranks, each.rank) > 0 &&
@@ -252,8 +251,8 @@ class Scribe {
     return {};
   }
 
-  void tell_the_keeper(membership::Request request, const membership::Roster& dead) try {
-    log_.storage().tell_of_ends(request, dead);
+  void tell_the_keeper(End kind, const membership::Roster& dead) try {
+    log_.storage().tell_of_ends({kind, dead});
   } catch (const membership::KeeperUnreachable&) {
     return;  // If the job needs its keeper, the entry fails and says so.
   }

@@ -19,8 +19,11 @@ using Standing = wire::KeepersWord::Standing;
 constexpr Clock::duration time_for_the_last_call = 2s;
 /// From a loss to its retirement. With the time to notice the loss, it is under 10 s.
 constexpr Clock::duration time_to_retire = 1800ms;
-/// For a rank that waits on its hotline. The keeper counts only those that it still hears.
+/// For a rank that waits. The keeper counts only those that it still hears.
 constexpr Clock::duration sign_of_life_period = 250ms;
+
+/// A rank that hears no news asks again so soon after a change, and then less and less often.
+constexpr Clock::duration first_pause = 2500us;
 
 constexpr std::string_view keeper_is_cut_off =
     "the job's keeper hears too few of the ranks, and only a majority goes on. If that is a cut, "
@@ -30,7 +33,7 @@ constexpr std::string_view keeper_is_cut_off =
 struct Stock {
   std::optional<wire::ViewReport> report;
   protocol::CauseRef end_cause;
-  std::vector<wire::Member> relays;
+  membership::Relays relays;
 };
 
 Error refusal_of(const wire::Commit& commit, Follower::Fate fate) {
@@ -61,7 +64,6 @@ ViewAgent::Reporter::Reporter(ViewAgent& agent)
 }
 
 void ViewAgent::Reporter::run() {
-  const Clock::duration busy_period = membership::busy_report_period(core_.size);
   std::optional<wire::ViewReport> sent;
   Clock::time_point changed_at{};
   Clock::time_point next_call{};
@@ -72,26 +74,25 @@ void ViewAgent::Reporter::run() {
     if (!report) continue;
     const bool is_first_word = !requests_.askers.empty() && !may_regroup_ && trouble_ == 0s;
     if (report != sent || is_first_word) {
-      // The keeper acts on a report only after it has answered, so the next call comes soon.
-      pause = busy_period / 8;
+      pause = first_pause;
       changed_at = Clock::now();
-      next_call = std::min(next_call, answered_at_ + (has_hotline() ? 0s : pause));
+      next_call = std::min(next_call, answered_at_ + (hears_news() ? 0s : pause));
     }
     if (std::exchange(wants_a_lease_, false))
-      next_call = std::min(next_call, answered_at_ + busy_period);
+      next_call = std::min(next_call, answered_at_ + 8 * first_pause);
     if (has_news_ || Clock::now() >= next_call) {
       const auto before = std::pair(changes_, may_regroup_);
       const bool is_behind = send(*(sent = report));
       answered_at_ = Clock::now();
       const bool is_busy = is_behind || !requests_.empty() || (is_view_over_ && trouble_ == 0s);
-      if (has_hotline() && !is_behind) pause = std::max(busy_period, sign_of_life_period);
-      next_call = Clock::now() + (is_busy ? pause : membership::idle_report_period(core_.size));
+      if (hears_news() && !is_behind) pause = sign_of_life_period;
+      next_call = Clock::now() + (is_busy ? pause : membership::report_period);
       if (follower_.take_urge()) {
         next_call = {};
       } else if (!is_behind) {
         agent_.note_pledge();
       }
-      pause = std::min(2 * pause, busy_period);
+      pause = std::clamp(2 * pause, first_pause, sign_of_life_period);
       if (before != std::pair(changes_, may_regroup_)) next_look = {};
     }
     next_look = std::min(next_look, next_call);
@@ -104,7 +105,7 @@ void ViewAgent::Reporter::run() {
 
 bool ViewAgent::Reporter::sleep_until(Clock::time_point time) {
   time = std::min(time, Clock::now() + 1h);
-  if (has_hotline()) {
+  if (hears_news()) {
     line_->sleep_until(std::exchange(time, {}), agent_.bell_.get());
     has_news_ = line_->take_news();
   }
@@ -132,7 +133,7 @@ std::optional<wire::ViewReport> ViewAgent::Reporter::take_stock() {
                  is_asking = may_regroup_](Engine& engine) mutable {
     const protocol::CauseRef& end_cause = engine.sessions().end_cause();
     if (places && !end_cause) engine.views().take_stock(*places, is_asking, draft);
-    std::vector<wire::Member> relays = relays_to_keeper(engine).members;
+    membership::Relays relays = relays_to_keeper(engine);
     const std::scoped_lock lock(agent.mutex_);
     *stock = {std::move(draft), end_cause, std::move(relays)};
     agent.changed_.notify_all();
@@ -158,21 +159,19 @@ std::optional<wire::ViewReport> ViewAgent::Reporter::take_stock() {
   return std::move(stock->report);
 }
 
-wire::Letter ViewAgent::Reporter::call_keeper(wire::Letter call) {
+membership::Reply ViewAgent::Reporter::call_keeper(const membership::Request& call) {
+  has_news_ = false;
   if (line_) {
     const wire::Endpoint known = line_->answered_at();
-    // Only a call renews the lifeline, so the regular reports of a working rank are calls.
-    const bool is_regular = !std::exchange(has_news_, false) && requests_.empty() && !is_view_over_;
-    wire::Letter answer =
-        is_regular ? line_->call(std::move(call), relays_) : line_->send(std::move(call), relays_);
+    membership::Reply answer = line_->send(call, relays_);
     if (const auto notice = line_->take_end()) follower_.note_end(*notice);
-    if (agent_.bell_) line_->keep_hotline();
+    if (std::holds_alternative<membership::reply::Update>(answer)) line_->keep_watch(agent_.self);
     if (line_->answered_at() != known) relay_to_keeper(core_, line_->answered_at());
     return answer;
   }
-  own_desk_->take(call, Clock::now());
+  own_desk_->answer(call, Clock::now());
   own_desk_->decide(Clock::now());
-  return own_desk_->answer(call.greeting, Clock::now());
+  return own_desk_->answer(call, Clock::now());
 }
 
 bool ViewAgent::Reporter::send(const wire::ViewReport& report) {
@@ -224,12 +223,12 @@ void ViewAgent::Reporter::give_up_commits(const wire::ViewReport& report) {
   if (Clock::now() - *lost_since_ < time_to_retire) return;
   agent_.fail({.commits = std::exchange(requests_.commits, {})},
               {ErrorCode::peer_lost, fmt::format("rank {} was lost before it had the commit",
-                                                 report.unreachable.front())});
+                                                 report.unreachable.ranks().front())});
 }
 
 Clock::duration ViewAgent::Reporter::count_trouble() {
   // It is called more often than that, unless this process has been paused.
-  const Clock::duration longest_step = 1s + membership::busy_report_period(core_.size);
+  const Clock::duration longest_step = membership::report_period + 20ms;
   const Clock::time_point now = Clock::now();
   const Clock::duration step = std::min(now - std::exchange(counted_at_, now), longest_step);
   const std::scoped_lock lock(agent_.mutex_);

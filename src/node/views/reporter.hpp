@@ -20,14 +20,16 @@ class ViewAgent::Reporter {
   void run();
 
  private:
-  [[nodiscard]] bool has_hotline() const { return line_ && line_->hotline() >= 0; }
+  [[nodiscard]] bool hears_news() const {
+    return line_ && line_->signal() >= 0 && agent_.bell_;
+  }
   /// False once the agent is stopped.
   bool sleep_until(Clock::time_point time);
   /// Empty if there is nothing more to report, as after a retirement.
   std::optional<wire::ViewReport> take_stock();
   /// Returns whether the keeper is catching up, so that the next call should come soon.
   bool send(const wire::ViewReport& report);
-  wire::Letter call_keeper(wire::Letter call);
+  membership::Reply call_keeper(const membership::Request& call);
   void follow_log();
   void settle_commits();
   void give_up_commits(const wire::ViewReport& report);
@@ -44,7 +46,7 @@ class ViewAgent::Reporter {
   membership::Follower follower_;
   std::optional<membership::KeeperLine> line_;
   std::optional<membership::Desk> own_desk_;  ///< A job of one rank needs no other keeper.
-  std::vector<wire::Member> relays_;          ///< For the next call, if its link is dead.
+  membership::Relays relays_; ///< For the next call, if its link is dead.
   Requests requests_;
   /// The job's `places`, and its `changes` when they were taken.
   std::shared_ptr<const membership::Roster> places_;
@@ -54,7 +56,7 @@ class ViewAgent::Reporter {
   bool uses_views_ = false;
   bool is_view_over_ = false;
   bool wants_a_lease_ = false;
-  bool has_news_ = false;  ///< On the hotline, since the last report.
+  bool has_news_ = false;  ///< From the keeper, since the last report.
   Clock::duration trouble_{};
   bool is_last_call_ = false;
   std::optional<Clock::time_point> lost_since_;  ///< Every report since has named a lost rank.

@@ -106,7 +106,7 @@ bool Views::has_every_verdict(std::span<const wire::Member> holders,
            const Peer& peer = context_.peer(rank);
            // Nothing is awaited of a process that has not introduced itself.
            return holders[rank].is_vacancy() || peer.member.life != holders[rank].life ||
-                  peer.has_left || std::ranges::binary_search(report.unreachable, rank);
+                  peer.has_left || report.unreachable.contains(rank);
          });
 }
 
@@ -121,7 +121,7 @@ void Views::take_stock(std::span<const wire::Member> holders, bool is_asking,
   for (const wire::Member& holder : names_the_closed ? holders : holders.first(0)) {
     const Peer& peer = context_.peer(holder.rank);
     if (!holder.is_vacancy() && peer.member.life == holder.life && peer.has_left)
-      report.closed.push_back(holder.rank);
+      report.closed.insert(holder.rank);
   }
   report.knows_more = std::ranges::any_of(holders, [this](const wire::Member& holder) {
     return context_.peer(holder.rank).member.supersedes(holder);
@@ -142,12 +142,12 @@ void Views::list_the_missing(std::span<const wire::Member> holders, bool is_aski
     // Without the losses of the busy ranks, the first to ask would seem to be the one at fault.
     const Peer& peer = context_.peer(holder.rank);
     if (!peer.is_live() && peer.is_suspected() && has_lost(holder))
-      report.unreachable.push_back(holder.rank);
+      report.unreachable.insert(holder.rank);
   }
   if (!report.is_ready) return;
   for (const wire::Member& holder : holders) {
     if (!holder.is_vacancy() && broken_lives_.contains(holder.life))
-      report.broken.push_back(holder.rank);
+      report.broken.insert(holder.rank);
   }
 }
 
@@ -161,16 +161,16 @@ bool Views::reach(const wire::Member& holder, wire::ViewReport& report) {
   if (holder.supersedes(peer.member)) {
     await_newcomer(holder);
   } else if (peer.member.life != holder.life) {
-    report.unreachable.push_back(holder.rank);
+    report.unreachable.insert(holder.rank);
   } else if (peer.has_left) {
-    report.closed.push_back(holder.rank);
+    report.closed.insert(holder.rank);
   } else if (peer.is_live()) {
     // A verdict that is nearly due would end the next view as it begins, even if the peer is back.
     return peer.suspected_since > context_.now() - context_.config.lose_after() / 2;
   } else if (peer.state != PeerState::lost || !messaging_.has_leftovers(holder.rank)) {
     sessions_.begin_readmission(peer);
     // One that answers "not yet" is only busy, and a new one has yet to be tried in full.
-    if (!peer.unadmitted && has_lost(holder)) report.unreachable.push_back(holder.rank);
+    if (!peer.unadmitted && has_lost(holder)) report.unreachable.insert(holder.rank);
   }
   return false;
 }

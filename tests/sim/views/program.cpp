@@ -88,26 +88,24 @@ void Program::take_stock() {
 
 void Program::call_keeper(const wire::ViewReport& report) {
   const Time now = world_.now();
-  next_call_ = now + membership::idle_report_period(size_);
+  next_call_ = now + membership::report_period;
   if (now < std::max(keeper_.paused_until, keeper_.cut_until[self_.rank]))
     return later(1s, [this] { take_stock(); });
   if (std::exchange(reported_, report) != report) {
     world_.trace("{} reports: view {}, over {}, ready {}, unreachable [{}], round {}",
                  process_.station().name, report.view, report.is_over, report.is_ready,
-                 fmt::join(report.unreachable, " "), report.answered_round);
+                 fmt::join(report.unreachable.ranks(), " "), report.answered_round);
   }
-  const wire::Letter call = follower_.call_with(report);
-  const wire::Letter answer = keeper_.desk->answer(call.greeting, now);
   if (world_.random.one_in(keeper_.loss_odds)) return later(look_period, [this] { take_stock(); });
-  later(world_.random.spread(100us, 20ms), [this, call, answer, now] {
-    if (!world_.random.one_in(keeper_.loss_odds) && world_.now() >= keeper_.paused_until)
-      keeper_.desk->take(call, world_.now());
+  const membership::Reply answer = keeper_.desk->answer(follower_.call_with(report), now);
+  if (world_.random.one_in(keeper_.loss_odds)) return later(look_period, [this] { take_stock(); });
+  later(world_.random.spread(100us, 20ms), [this, answer, now] {
     take_answer(answer, now);
     later(look_period, [this] { take_stock(); });
   });
 }
 
-void Program::take_answer(const wire::Letter& answer, Time asked_at) {
+void Program::take_answer(const membership::Reply& answer, Time asked_at) {
   if (follower_.take(answer) >= membership::Follower::Answer::behind) return;
   if (const auto age = follower_.age_of_majority()) {
     process_.post([since = asked_at - *age](Engine& engine) {

@@ -26,7 +26,7 @@ class Program {
   Program(Stage& stage, Station& station, const protocol::Config& config,
           const membership::Job& job, KeeperHost& keeper, Witness& witness, Duration longest_task);
 
-  void note_keepers_end(const wire::Greeting& notice) { follower_.note_end(notice); }
+  void note_keepers_end(const membership::reply::Notice& notice) { follower_.note_end(notice); }
   void close();
   void crash(Station::State state);
 
@@ -52,7 +52,7 @@ class Program {
   protocol::Config asking_this(protocol::Config config);
   void take_stock();
   void call_keeper(const wire::ViewReport& report);
-  void take_answer(const wire::Letter& answer, Time asked_at);
+  void take_answer(const membership::Reply& answer, Time asked_at);
   void begin_round(std::uint64_t round);
   void ask_after_a_task(std::uint64_t failed_view);
   void chat();

@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "membership/request.hpp"
 #include "tests/sim/scenario/joiner.hpp"
 #include "tests/sim/views/program.hpp"
 
@@ -31,7 +30,7 @@ class ViewJob {
     Entry founding;
     for (Rank rank = 0; rank < size; ++rank)
       founding.members.push_back({random_.next() | 1, 0, rank, endpoint_of(rank, 0)});
-    keeper_.desk->take(make_request(membership::Request::offer, 0, 1, encode(founding)),
+    keeper_.desk->answer(membership::request::Offer{1, 0, encode(founding)},
                        world_.now());
     log_.refresh();
     for (const wire::Member& founder : founding.members) start(founder.rank, listen(founder));
@@ -273,7 +272,7 @@ class ViewJob {
 
   void restart_keeper(const std::shared_ptr<membership::Storage>& storage, bool is_seen = true) {
     for (Program& program : programs_) {
-      if (is_seen) program.note_keepers_end(keeper_.desk->notice(job().run()).greeting);
+      if (is_seen) program.note_keepers_end(keeper_.desk->notice(job().run()));
     }
     keeper_.desk.emplace(storage, 2);
   }
@@ -359,21 +358,20 @@ class ViewJob {
 
   /// As `join` does, it offers its entry to the keeper, and then waits until the ranks back that.
   void enter(const wire::Member& successor, Time deadline) {
-    using membership::Request;
+    namespace request = membership::request;
     log_.refresh();
     if (is_over_ || world_.now() >= deadline ||
         job().roster()[successor.rank].supersedes(successor))
       return void(joining_.erase(successor.rank));
     if (world_.now() >= keeper_.paused_until) {
-      const wire::Greeting inquiry = make_request(Request::inquire, 0).greeting;
-      const wire::Greeting answer = keeper_.desk->answer(inquiry, world_.now()).greeting;
+      const auto backing = std::get<membership::Backing>(keeper_.desk->answer(request::Inquire{}, world_.now()));
       if (!job().holds(successor)) {
         if (job().is_held(successor.rank) && !has_a_majority(successor.rank))
           return void(joining_.erase(successor.rank));
-        keeper_.desk->take(make_request(Request::offer, log_.length(), answer.sender.life,
-                                        encode(Entry{Entry::Kind::replace, {successor}})),
-                           world_.now());
-      } else if (answer.session >= job().changed_at(successor.rank)) {
+        keeper_.desk->answer(request::Offer{keeper_.desk->identity(), log_.length(),
+                                            encode(Entry{Entry::Kind::replace, {successor}})},
+                             world_.now());
+      } else if (backing.changes >= job().changed_at(successor.rank)) {
         return call_the_roll(successor);
       }
     }
