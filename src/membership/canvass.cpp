@@ -8,6 +8,7 @@
 #include "bootstrap/join/joiner.hpp"
 #include "bootstrap/rpc/interfaces.hpp"
 #include "bootstrap/text.hpp"
+#include "membership/arbiter.hpp"
 #include "membership/roll_call.hpp"
 #include "os/socket.hpp"
 
@@ -28,9 +29,10 @@ void Canvass::ask(const Roster& going) {
   if (allows(going)) return;
   look_on_this_host(job_.holders());
   for (const auto& ousted : job_.unwitnessed()) look_on_this_host({ousted.process});
-  // It may hear ranks that this host cannot reach. They report about once a second.
-  rpc_.wait_for(std::max<Clock::duration>(began + 1200ms - Clock::now(), 0s));
-  ask_the_keeper(Clock::now() - began);
+  // It may hear ranks that this host cannot reach. Only a second report shows that they hear it.
+  constexpr Clock::duration period = report_period + 200ms;
+  rpc_.wait_for(std::max<Clock::duration>(began + 2 * period - Clock::now(), 0s));
+  ask_the_keeper(Clock::now() - began - period);
 }
 
 Entry::Deaths Canvass::permit(const Roster& going) const {
