@@ -15,6 +15,8 @@ namespace landfall::membership {
 
 /// How often a rank reports while its view lasts, in a job of any size.
 inline constexpr Clock::duration report_period = std::chrono::seconds(1);
+/// And while it waits, since the keeper counts only those that it still hears.
+inline constexpr Clock::duration sign_of_life_period = std::chrono::milliseconds(250);
 /// Of a rank that reports, and whose last call has timed out.
 inline constexpr Clock::duration longest_silence = report_period + std::chrono::seconds(3);
 

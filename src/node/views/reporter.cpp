@@ -12,6 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using membership::Follower;
+using membership::sign_of_life_period;
 using protocol::Engine;
 using Standing = wire::KeepersWord::Standing;
 
@@ -19,9 +20,6 @@ using Standing = wire::KeepersWord::Standing;
 constexpr Clock::duration time_for_the_last_call = 2s;
 /// From a loss to its retirement. With the time to notice the loss, it is under 10 s.
 constexpr Clock::duration time_to_retire = 1800ms;
-/// For a rank that waits. The keeper counts only those that it still hears.
-constexpr Clock::duration sign_of_life_period = 250ms;
-
 /// A rank that hears no news asks again so soon after a change, and then less and less often.
 constexpr Clock::duration first_pause = 2500us;
 
