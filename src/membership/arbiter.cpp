@@ -212,7 +212,8 @@ std::optional<Entry> Arbiter::retire_the_silent(const RankSet& accused, Clock::t
   std::vector<const RankSet*> lasting;
   for (Rank rank = 0; rank < job_.size(); ++rank) {
     holders += job_.is_held(rank) ? 1 : 0;
-    if (is_heard(rank, now)) lasting.push_back(&gaps_[rank].since(reporters_[rank].heard_at - wait));
+    if (is_heard(rank, now))
+      lasting.push_back(&gaps_[rank].since(reporters_[rank].heard_at - wait));
   }
   const std::vector<std::uint32_t> accusers = RankSet::tally(lasting, job_.size());
   const std::size_t half = (holders + 1) / 2;
@@ -276,8 +277,7 @@ std::optional<Entry> Arbiter::retire_the_unheard(Clock::time_point now) {
     if (is_heard(rank, now) && is_waiting(reporters_[rank].report))
       awaited_since = std::min(awaited_since, reporters_[rank].waits_since);
   }
-  const Clock::duration limit =
-      2 * longest_peer_timeout() + report_period + patience;
+  const Clock::duration limit = 2 * longest_peer_timeout() + report_period + patience;
   Entry entry{Entry::Kind::retire};
   for (const wire::Member& holder : now - awaited_since > limit ? job_.holders() : Roster{}) {
     const Reporter* const reporter = reporter_of(holder.rank);

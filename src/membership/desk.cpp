@@ -163,8 +163,7 @@ bool Desk::store(const Entry& entry) {
 Reply Desk::take(const request::Offer& offer, Clock::time_point now) {
   const std::vector<Entry> entries = decode(offer.entry, "a rank's offer");
   // What was meant for an earlier keeper was decided on that one's log.
-  if (entries.size() != 1 || offer.keeper != identity_)
-    return reply::Receipt{.is_refused = true};
+  if (entries.size() != 1 || offer.keeper != identity_) return reply::Receipt{.is_refused = true};
   if (entries[0].kind == Entry::Kind::abort) note_abort(entries[0]);
   log_.refresh();
   if (offer.index == log_.length()) take_offer(entries[0], now);

@@ -159,8 +159,7 @@ class LogRegistry final : public bootstrap::Registry {
 
   Roster replace(Joiner& joiner) override {
     // Ranks that work in views give a restarted keeper its log back, with their next reports.
-    const Clock::time_point end =
-        std::min(joiner.deadline(), Clock::now() + 2 * report_period);
+    const Clock::time_point end = std::min(joiner.deadline(), Clock::now() + 2 * report_period);
     while (!founders(joiner, true) && Clock::now() < end) joiner.rpc.wait_for(100ms);
     if (!founders(joiner, true)) {
       bootstrap::give_up(
@@ -171,7 +170,9 @@ class LogRegistry final : public bootstrap::Registry {
     try {
       // The log may name them, and the new keeper would then wait for their pledges.
       if (!abandoned_.empty())
-        insist(joiner, [this] { storage_->tell_of_ends({request::Ends::Kind::withdrawn, abandoned_}); });
+        insist(joiner, [this] {
+          storage_->tell_of_ends({request::Ends::Kind::withdrawn, abandoned_});
+        });
       return membership::replace(joiner, log(), *log().job_of(stage_));
     } catch (const KeeperRestarted&) {
       abandoned_.push_back(joiner.self);

@@ -95,8 +95,8 @@ wire::Letter Keeper::welcome(const wire::Greeting& call) const {
            .job_size = call.job_size,
            .purpose = call.purpose,
            .verdict = is_for_a_keeper ? wire::Verdict::accepted : wire::Verdict::wrong_peer},
-          wire::pack(Welcome{lines_.has_room(), retires_the_crashed_ || !is_launchers_,
-                             !is_launchers_})};
+          wire::pack(
+              Welcome{lines_.has_room(), retires_the_crashed_ || !is_launchers_, !is_launchers_})};
 }
 
 /// The notices go first. So if this process dies, its last notice covers all that any rank has.

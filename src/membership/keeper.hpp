@@ -92,7 +92,7 @@ class Keeper {
                       std::bind_front(&Desk::notice, &desk_)}};
   std::uint64_t sent_news_ = 0;
   std::uint64_t noticed_news_ = 0;
-  std::exception_ptr failure_;  ///< Of a request in this turn.
+  std::exception_ptr failure_;                             ///< Of a request in this turn.
   std::map<std::uint64_t, Clock::time_point> next_calls_;  ///< To doubted processes, by life.
   bool was_called_ = false;
   os::Descriptor listener_;

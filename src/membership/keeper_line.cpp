@@ -104,7 +104,8 @@ void KeeperLine::read_folder() {
 bootstrap::Endpoints KeeperLine::resolve() {
   const bool must_look = std::exchange(must_look_, true);
   // Another keeper may run at another address, and would answer sooner than a relay to this one.
-  if (!must_look && welcome_.may_have_a_successor && sure_at_.port != 0 && tried_first_ == sure_at_) return {sure_at_};
+  if (!must_look && welcome_.may_have_a_successor && sure_at_.port != 0 && tried_first_ == sure_at_)
+    return {sure_at_};
   if (must_look && !job_dir_.empty()) read_folder();
   const auto deadline = Clock::now() + timeout_;
   bootstrap::Endpoints endpoints;
@@ -331,11 +332,10 @@ void KeeperLine::require_the_same_keeper() {
 }
 
 std::optional<Line> KeeperLine::open_beside(const Request& purpose) {
-  const bootstrap::Outcome call =
-      dial({answered_at_}, {}, line_timeout + call_times_[0], [this] {
-        has_news_ = take_news();
-        return false;
-      });
+  const bootstrap::Outcome call = dial({answered_at_}, {}, line_timeout + call_times_[0], [this] {
+    has_news_ = take_news();
+    return false;
+  });
   const auto welcome = wire::unpack<Welcome>(call.message.report);
   if (!call.socket || call.message.greeting.sender.life != keeper_ || !welcome) return std::nullopt;
   if (!welcome->is_lasting) next_watch_ = Clock::now() + pause_after_a_refusal;

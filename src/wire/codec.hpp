@@ -17,7 +17,9 @@
 namespace landfall::wire {
 
 template <typename T>
-concept HasFields = requires(T& value) { T::fields(value); };
+concept HasFields = requires(T& value) {
+  T::fields(value);
+};
 
 class Encoder {
  public:

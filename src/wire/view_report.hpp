@@ -90,8 +90,8 @@ struct ViewReport {
   static auto fields(auto& m) {
     return std::tie(m.changes, m.view, m.is_over, m.is_ready, m.peer_timeout_ms, m.unreachable,
                     m.closed, m.broken, m.commit, m.legacy, m.keeper, m.term, m.is_settling,
-                    m.call_ms, m.uses_views, m.knows_a_sure_keeper, m.knows_more,
-                    m.vouched_changes, m.answered_round);
+                    m.call_ms, m.uses_views, m.knows_a_sure_keeper, m.knows_more, m.vouched_changes,
+                    m.answered_round);
   }
 };
 

@@ -26,7 +26,9 @@ class Callers {
   }
 
  private:
-  void take(Request request) try { desk_.answer(std::move(request), now_); } catch (const Exception&) {
+  void take(Request request) try {
+    desk_.answer(std::move(request), now_);
+  } catch (const Exception&) {
     return;
   }
 
@@ -59,8 +61,7 @@ class Callers {
     return script_.pick<Request>(
         {request::Read{length, script_.one_in(2)},
          request::Offer{script_.mostly(identity), script_.mostly(desk_.log().length()), entry},
-         request::Restore{member.run, length, digest, entry},
-         request::Inquire{member.run},
+         request::Restore{member.run, length, digest, entry}, request::Inquire{member.run},
          request::Ends{request::Ends::Kind(script_.below(4)), {member}},
          request::Census{member.run, script_.mostly(2000U)}});
   }

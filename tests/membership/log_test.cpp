@@ -162,7 +162,9 @@ TEST(Decisions, AreNoneThatTheLogWouldIgnore) {
   const auto storage = storage_for_keeper({});
   Desk desk(storage, 1);
   desk.answer(request::Offer{1, 0, encode({Kind::found, founders()})}, {});
-  desk.answer(request::Report{process(0), 0, 0, {.commit = wire::Commit{0, 1}, .keeper = 1, .term = 1}}, {});
+  desk.answer(
+      request::Report{process(0), 0, 0, {.commit = wire::Commit{0, 1}, .keeper = 1, .term = 1}},
+      {});
   storage->offer(1, {Kind::found, founders()});
   desk.decide({});
   EXPECT_EQ(desk.log().length(), 2);

@@ -117,9 +117,8 @@ void load_a_keeper(Rank size, Crowd::Fault fault, int steady_seconds) {
   Crowd crowd(size, fault, bootstrap::local_endpoint(deaf));
   membership::storage_of(job)->offer(0, crowd.founding());
   std::optional<Lines> lines;
-  measure("Dialling, and the first view", child, [&] {
-    lines.emplace(crowd, job, port).play_until([&] { return crowd.is_in_view(1); });
-  });
+  measure("Dialling, and the first view", child,
+          [&] { lines.emplace(crowd, job, port).play_until([&] { return crowd.is_in_view(1); }); });
   for (const bool commits : {false, true}) {
     measure(commits ? "A commit in each second" : "Idle", child, [&] {
       for (int second = 0; second < steady_seconds; ++second) {

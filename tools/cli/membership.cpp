@@ -175,8 +175,7 @@ class Scribe {
     };
     if (!are_dead) canvass.ask(going);
     // A keeper that has just started may be about to hear from the ranks.
-    const Clock::time_point end =
-        Clock::now() + membership::report_period + patience;
+    const Clock::time_point end = Clock::now() + membership::report_period + patience;
     for (;; std::this_thread::sleep_for(100ms)) {
       log_.refresh();
       const bool is_vouched_for = last_commit == last_commit_of(newest);

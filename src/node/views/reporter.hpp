@@ -20,9 +20,7 @@ class ViewAgent::Reporter {
   void run();
 
  private:
-  [[nodiscard]] bool hears_news() const {
-    return line_ && line_->signal() >= 0 && agent_.bell_;
-  }
+  [[nodiscard]] bool hears_news() const { return line_ && line_->signal() >= 0 && agent_.bell_; }
   /// False once the agent is stopped.
   bool sleep_until(Clock::time_point time);
   /// Empty if there is nothing more to report, as after a retirement.
@@ -46,7 +44,7 @@ class ViewAgent::Reporter {
   membership::Follower follower_;
   std::optional<membership::KeeperLine> line_;
   std::optional<membership::Desk> own_desk_;  ///< A job of one rank needs no other keeper.
-  membership::Relays relays_; ///< For the next call, if its link is dead.
+  membership::Relays relays_;                 ///< For the next call, if its link is dead.
   Requests requests_;
   /// The job's `places`, and its `changes` when they were taken.
   std::shared_ptr<const membership::Roster> places_;

@@ -30,8 +30,7 @@ class ViewJob {
     Entry founding;
     for (Rank rank = 0; rank < size; ++rank)
       founding.members.push_back({random_.next() | 1, 0, rank, endpoint_of(rank, 0)});
-    keeper_.desk->answer(membership::request::Offer{1, 0, encode(founding)},
-                       world_.now());
+    keeper_.desk->answer(membership::request::Offer{1, 0, encode(founding)}, world_.now());
     log_.refresh();
     for (const wire::Member& founder : founding.members) start(founder.rank, listen(founder));
     keep();
@@ -364,7 +363,8 @@ class ViewJob {
         job().roster()[successor.rank].supersedes(successor))
       return void(joining_.erase(successor.rank));
     if (world_.now() >= keeper_.paused_until) {
-      const auto backing = std::get<membership::Backing>(keeper_.desk->answer(request::Inquire{}, world_.now()));
+      const auto backing =
+          std::get<membership::Backing>(keeper_.desk->answer(request::Inquire{}, world_.now()));
       if (!job().holds(successor)) {
         if (job().is_held(successor.rank) && !has_a_majority(successor.rank))
           return void(joining_.erase(successor.rank));
