@@ -62,7 +62,8 @@ bool Gaps::note(RankSet lost, Clock::time_point now) {
 void Gaps::keep_only(const RankSet& ranks) {
   for (Step& step : steps_) step.lost &= ranks;
   std::erase_if(steps_, [](const Step& step) { return step.lost.empty(); });
-  steps_.erase(std::ranges::unique(steps_, {}, &Step::lost).begin(), steps_.end());
+  const auto is_same = [](const Step& one, const Step& other) { return one.lost == other.lost; };
+  steps_.erase(std::unique(steps_.begin(), steps_.end(), is_same), steps_.end());
 }
 
 const RankSet& Gaps::since(Clock::time_point time) const {
