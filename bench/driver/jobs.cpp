@@ -10,7 +10,6 @@
 #include "landfall/options.hpp"
 #include "launch/time_slice.hpp"
 #include "os/affinity.hpp"
-#include "replay/run/workers.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -61,23 +60,12 @@ void run_launcher(const launch::Command& command, Clock::time_point deadline) {
   }
 }
 
-void reserve_cores(const Scenario& scenario, Parameters& parameters) {
-  if (!parameters.reserved_cores && scenario.name == "graph") {
-    parameters.reserved_cores = replay::cores_worth_reserving(parameters.cores);
-  }
-  if (parameters.reserved_cores.value_or(0) == 0) return;
+void reserve_cores(Parameters& parameters) {
+  if (parameters.reserved_cores == 0) return;
   // NOLINTNEXTLINE(concurrency-mt-unsafe): there is no other thread yet
-  setenv("LANDFALL_RESERVED_CORES", std::to_string(*parameters.reserved_cores).c_str(), 1);
+  setenv("LANDFALL_RESERVED_CORES", std::to_string(parameters.reserved_cores).c_str(), 1);
   parameters.workers =
       std::min<unsigned>(parameters.workers, Options::from_environment().worker_cores().size());
-}
-
-/// The fat rank takes the first `fat_cores`, and its neighbours share the rest.
-void take_share_of_cores(unsigned fat_cores, bool is_thin) {
-  const std::vector<unsigned> all = os::allowed_cores();
-  if (fat_cores == 0 || fat_cores >= all.size()) return;
-  os::confine_this_thread(is_thin ? std::span(all).subspan(fat_cores)
-                                  : std::span(all).first(fat_cores));
 }
 
 }  // namespace
@@ -118,20 +106,17 @@ Figures run_local_job(const System& system, const Scenario& scenario, const Para
 
 Figures run_as_rank(const System& system, const Scenario& scenario, Parameters parameters) {
   if (!parameters.short_slice) launch::ignore_slice_requests();
-  const bool is_thin = parameters.fat && Options::from_environment().rank != 0;
-  if (parameters.fat && parameters.one_host) take_share_of_cores(parameters.cores, is_thin);
+  const Rank rank = parameters.fat ? Options::from_environment().rank : 0;
+  const bool is_thin = rank != 0;
+  if (parameters.fat) parameters = take_place_in_fat_job(parameters, rank);
   std::vector<unsigned> cores = os::allowed_cores();
   if (system.place) system.place(cores, is_thin);
-  if (is_thin) {
-    parameters.cores = cores_of(parameters);  // Every rank must plan for the same machine.
-    parameters.workers = 0;
-    parameters.reserved_cores = 0;
-  } else if (system.reserved_cores > 0 && system.reserved_cores < cores.size()) {
+  if (!is_thin && system.reserved_cores > 0 && system.reserved_cores < cores.size()) {
     cores.resize(cores.size() - system.reserved_cores);
     os::confine_this_thread(cores);
     parameters.workers = std::min<unsigned>(parameters.workers, cores.size());
   }
-  if (system.is_landfall) reserve_cores(scenario, parameters);
+  if (system.is_landfall) reserve_cores(parameters);
   return scenario.run_rank(system, parameters);
 }
 

@@ -33,6 +33,12 @@ struct Post final : Job {
   Completion completion{};
 };
 
+/// For each tag, either sends or receives, oldest first.
+struct alignas(64) Unmatched {
+  std::mutex mutex;
+  std::unordered_map<Tag, std::list<Post*>> by_tag;
+};
+
 /// What the other ranks can reach of one.
 struct alignas(64) Station {
   void push_sent() {
@@ -43,9 +49,7 @@ struct alignas(64) Station {
   ThreadPool* copier = nullptr;
   /// A send's callback is not worth a wake-up, so it waits for an arrival or the next millisecond.
   JobStack sent;
-  std::mutex mutex;
-  /// For each source and tag, either sends or receives, oldest first.
-  std::vector<std::unordered_map<Tag, std::list<Post*>>> unmatched;
+  std::vector<Unmatched> unmatched;  ///< By source.
 };
 
 /// All ranks of the job.
@@ -58,7 +62,7 @@ class Stations {
   void join(Rank rank, ReadyQueue& queue, ThreadPool& copier) {
     stations_[rank].copier = &copier;
     stations_[rank].queue = &queue;
-    stations_[rank].unmatched.resize(size());
+    stations_[rank].unmatched = std::vector<Unmatched>(size());
     joined_.arrive_and_wait();
   }
   /// Returns when every rank is done.
@@ -67,7 +71,7 @@ class Stations {
 
   void post(Rank source, Rank destination, Tag tag, Post* post) {
     Station& receiver = stations_[destination];
-    Post* const other = match(receiver, source, tag, post);
+    Post* const other = match(receiver.unmatched[source], tag, post);
     if (other == nullptr) return;
     Post* const send = post->is_send ? post : other;
     Post* const receive = post->is_send ? other : post;
@@ -95,16 +99,16 @@ class Stations {
   }
 
   /// Returns the other half, or else keeps this one.
-  static Post* match(Station& receiver, Rank source, Tag tag, Post* post) {
-    const std::lock_guard lock(receiver.mutex);
-    std::list<Post*>& waiting = receiver.unmatched[source][tag];
+  static Post* match(Unmatched& unmatched, Tag tag, Post* post) {
+    const std::lock_guard lock(unmatched.mutex);
+    std::list<Post*>& waiting = unmatched.by_tag[tag];
     if (waiting.empty() || waiting.front()->is_send == post->is_send) {
       waiting.push_back(post);
       return nullptr;
     }
     Post* const other = waiting.front();
     waiting.pop_front();
-    if (waiting.empty()) receiver.unmatched[source].erase(tag);
+    if (waiting.empty()) unmatched.by_tag.erase(tag);
     return other;
   }
 
@@ -149,16 +153,18 @@ class SharedMemory final : public replay::Messenger {
 replay::Report run_over_shared_memory(const Parameters& p, const replay::Graph& graph) {
   Stations stations(p.active_ranks());
   const std::vector<launch::Cores> cores =
-      p.cores > 0 ? launch::deal_cores(os::allowed_cores(), stations.size(), p.cores)
-                  : std::vector(stations.size(), os::allowed_cores());
+      p.cores > 0 && !p.fat ? launch::deal_cores(os::allowed_cores(), stations.size(), p.cores)
+                            : std::vector(stations.size(), os::allowed_cores());
   replay::Report report;
   const auto run_rank = [&](Rank rank) {
     os::confine_this_thread(cores[rank]);
+    const Parameters own = p.fat ? take_place_in_fat_job(p, rank) : p;
     const System system{.name = "floor", .join = [&](ReadyQueue& queue) {
                           return std::make_unique<SharedMemory>(stations, rank, queue);
                         }};
     try {
-      if (const auto result = run_graph(system, p, graph, p.baseline_seconds > 0)) report = *result;
+      if (const auto result = run_graph(system, own, graph, p.baseline_seconds > 0))
+        report = *result;
     } catch (const std::exception& error) {
       give_up(error.what());  // The other ranks would wait for this one.
     }

@@ -49,7 +49,7 @@ struct Runtime {
 
   static replay::SchedulerOptions options_of(const Parameters& p) {
     replay::SchedulerOptions options = replay::worker_options(
-        std::max(p.workers, 1U), p.scheduling_class(), p.pin, p.reserved_cores.value_or(0));
+        std::max(p.workers, 1U), p.scheduling_class(), p.pin, p.reserved_cores);
     options.prompt_callbacks = p.bulk_sends > 0 || p.receives == "late";
     return options;
   }
@@ -69,6 +69,19 @@ struct Runtime {
 }  // namespace
 
 unsigned cores_of(const Parameters& p) { return p.cores > 0 ? p.cores : std::max(p.workers, 1U); }
+
+Parameters take_place_in_fat_job(Parameters p, Rank rank) {
+  const std::vector<unsigned> all = os::allowed_cores();
+  if (p.one_host && p.cores > 0 && p.cores < all.size()) {
+    os::confine_this_thread(rank == 0 ? std::span(all).first(p.cores)
+                                      : std::span(all).subspan(p.cores));
+  }
+  if (rank == 0) return p;
+  p.cores = cores_of(p);  // Every rank must plan for the same machine.
+  p.workers = 0;
+  p.reserved_cores = 0;
+  return p;
+}
 
 std::optional<replay::Report> run_graph(const System& system, const Parameters& p,
                                         const replay::Graph& graph, bool simulate) {

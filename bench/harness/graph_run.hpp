@@ -13,6 +13,10 @@ namespace landfall::bench {
 /// The cores of each rank, as the bound counts them: reserved ones too.
 unsigned cores_of(const Parameters& parameters);
 
+/// Confines the calling thread, and returns that rank's parameters. Rank 0 takes the first `cores`,
+/// and its neighbours, which have no pool, share the rest.
+Parameters take_place_in_fat_job(Parameters parameters, Rank rank);
+
 /// Runs this rank's part of the graph, and returns the report on rank 0.
 std::optional<replay::Report> run_graph(const System& system, const Parameters& parameters,
                                         const replay::Graph& graph, bool simulate);

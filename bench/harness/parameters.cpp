@@ -39,7 +39,7 @@ void add_machine_options(CLI::App& app, Parameters& p) {
   add(app, "--workers", p.workers, "Threads that run callbacks and post from them (0: no pool)")
       ->check(CLI::Range(0, 1024));
   add(app, "--reserved-cores", p.reserved_cores,
-      "Cores that Landfall's own threads take from the workers (graph: as `landfall replay`)");
+      "Cores that Landfall's own threads take from the workers");
   add(app, "--worker-class", p.worker_class, "Scheduling class of the workers")
       ->check(CLI::IsMember({"background", "normal"}));
   add(app, "--pin", p.pin, "Pin each worker to a core (yes or no)");

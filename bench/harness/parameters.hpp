@@ -28,7 +28,7 @@ struct Parameters {
   unsigned cores = 0;
   bool fat = false;
   unsigned workers = 1;
-  std::optional<unsigned> reserved_cores{};
+  unsigned reserved_cores = 0;
   std::string worker_class = "normal";
   std::optional<bool> pin{};
   std::string queue = "plain";

@@ -137,7 +137,8 @@ void add_pattern_cases(std::vector<Case>& cases) {
   }
   add("open-chain", "", " --senders 65 --cores 0 --workers 1");
 
-  add("star", "-fat", " --fat yes --senders 16 --cores 24 --workers 24 --link none");
+  for (const char* hub : {"star", "star-50us", "loom", "bursts"})
+    add(hub, "-fat", " --fat yes --senders 16 --cores 24 --workers 24 --link none");
   add("incast", "-2", machine(3, 4));
   add("incast", "-7", eight);
   add("incast", "-15", machine(16, 2));

@@ -113,13 +113,14 @@ void draw_popular_tiles(Sketch& sketch) {
 
 /// Rank 0 runs 80 chains of tasks for each core. Each task's block goes to one or two other ranks,
 /// picked by Zipf's law, whose answers the next task needs.
+template <std::uint64_t WorkUs>
 void draw_star(Sketch& sketch) {
   const common::Zipf popularity(sketch.ranks - 1);
   std::vector<Rows> answers(std::size_t{80} * sketch.cores);
   for (std::uint32_t step = 0; step < sketch.steps; ++step) {
     Rows tasks;
     for (Rows& inputs : answers) {
-      tasks.push_back(sketch.add(0, sketch.about(150), sketch.bytes, std::exchange(inputs, {})));
+      tasks.push_back(sketch.add(0, sketch.about(WorkUs), sketch.bytes, std::exchange(inputs, {})));
     }
     for (std::size_t chain = 0; chain < tasks.size(); ++chain) {
       std::set<Rank> asked;
@@ -129,6 +130,48 @@ void draw_star(Sketch& sketch) {
       for (const Rank rank : asked) {
         answers[chain].push_back(sketch.add(rank, 1, sketch.bytes, {tasks[chain]}));
       }
+    }
+  }
+}
+
+/// Rank 0 runs a stencil of 60 columns for each core, with tasks and records of very uneven sizes.
+/// Every third column asks another rank, and needs the answer two steps later. A few tiles of
+/// 8 MiB go out and back too.
+void draw_loom(Sketch& sketch) {
+  const common::Zipf popularity(sketch.ranks - 1);
+  const std::size_t columns = std::size_t{60} * sketch.cores;
+  Rows above(columns, Sketch::none);
+  std::array<Rows, 2> answers{above, above};
+  for (std::uint32_t step = 0; step < sketch.steps; ++step) {
+    Rows& due = answers[step % 2];
+    Rows tasks;
+    const std::size_t tiled = sketch.dice.between(0, columns / 3 - 1) * 3;
+    const auto bytes_in = [&](std::size_t column) {
+      return column == tiled ? 8 << 20 : std::max<std::uint64_t>(sketch.bytes >> column % 7, 1);
+    };
+    for (std::size_t column = 0; column < columns; ++column) {
+      tasks.push_back(sketch.add(0, sketch.dice.log_uniform(20, 640, 5), bytes_in(column),
+                                 {above[column], above[(column + 1) % columns], due[column]}));
+    }
+    for (std::size_t column = 0; column < columns; column += 3) {
+      const Rank asked = 1 + popularity.draw(sketch.dice);
+      due[column] = sketch.add(asked, 1, bytes_in(column), {tasks[column]});
+    }
+    above = std::move(tasks);
+  }
+}
+
+/// Rank 0 has three searches for each core. In each an answer from another rank sets off up to 128
+/// short tasks, and the next question needs them all.
+void draw_bursts(Sketch& sketch) {
+  const common::Zipf popularity(sketch.ranks - 1);
+  Rows answers(std::size_t{3} * sketch.cores, Sketch::none);
+  for (std::uint32_t step = 0; step < sketch.steps; ++step) {
+    for (Row& answer : answers) {
+      Rows burst(sketch.dice.between(8, 128));
+      for (Row& task : burst) task = sketch.add(0, sketch.about(60), 256, {answer});
+      const Row question = sketch.add(0, 20, sketch.bytes, std::move(burst));
+      answer = sketch.add(1 + popularity.draw(sketch.dice), 1, sketch.bytes, {question});
     }
   }
 }
@@ -148,7 +191,10 @@ constexpr std::array patterns{
     Pattern{"transpose", draw_transpose, 2 << 20, 1},
     Pattern{"ranked-fan-out", draw_ranked_fan_out, 96 << 20, 1},
     Pattern{"popular-tiles", draw_popular_tiles, 256 << 20, 24},
-    Pattern{"star", draw_star, 4096, 100},
+    Pattern{"star", draw_star<150>, 4096, 100},
+    Pattern{"star-50us", draw_star<50>, 4096, 200},
+    Pattern{"loom", draw_loom, 16 << 10, 120},
+    Pattern{"bursts", draw_bursts, 2048, 60},
     Pattern{"incast", draw_incast, 256 << 10, 20'000},
     Pattern{"busy-sink", draw_busy_sink, 256 << 10, 35'000},
     Pattern{"halo", draw_halo, 128 << 10, 400},
