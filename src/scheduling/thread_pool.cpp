@@ -12,9 +12,9 @@
 #include <utility>
 #include <vector>
 
+#include "landfall/job_line.hpp"
 #include "os/affinity.hpp"
 #include "os/thread.hpp"
-#include "scheduling/job_line.hpp"
 #include "scheduling/sleepers.hpp"
 #include "scheduling/worker_cores.hpp"
 #include "scheduling/worker_thread.hpp"
@@ -240,7 +240,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   std::atomic<bool> is_over_{false};
   std::atomic<std::uint64_t> last_owed_{0};  ///< The number of `end_of_owed_`, once it is taken.
   std::atomic<bool> has_paid_{false};
-  scheduling::JobLine line_;
+  detail::JobLine line_;
   /// Workers that sleep, are on their way to or from that, or have not started.
   std::atomic<std::size_t> idle_;
   alignas(64) std::atomic<std::uint64_t> callbacks_{0};  ///< Those pushed, if it keeps order.

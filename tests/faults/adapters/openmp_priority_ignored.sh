@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # With OMP_MAX_TASK_PRIORITY=1 a callback must pass 9,000 queued tasks of 5 ms. CONTROL=1 has the same work in 200 tasks.
-# Known issue: the error came [0-9.]+ s after the kill
 source "$(dirname "$0")/../harness/runtimes.sh"
 build openmp_queued -fopenmp
 [ "$CONTROL" = 1 ] && count=200 || count=9000

@@ -120,7 +120,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     const bool is_for_a_task = ExitGuard::exits_from_a_task() || is_inside_a_task();
     await_jobs(jobs_.pushed(), is_for_a_task ? Clock::now() + limit : Clock::time_point::max());
     jobs_.halt();
-    await_jobs(jobs_.popped(), Clock::now() + limit);
+    await_jobs(std::nullopt, Clock::now() + limit);
   }
 
   /// Hands what is queued to the arena, and stops using it. The tasks need this state, and a
@@ -244,7 +244,8 @@ class ArenaTasks final : public ReadyQueue, private Job {
   void run_jobs(Runner& runner, Clock::time_point turn_ends) {
     const int slot = tbb::this_task_arena::current_thread_index();
     while (Job* const job = jobs_.pop(&runner.job_number)) {
-      if (jobs_.size() > 0) ask_other_threads();  // This job may take long.
+      // This job may take long. The flags come first, since every push and pop changes the count.
+      if (!(is_runner_due_ && is_enqueued_) && jobs_.size() > 0) ask_other_threads();
       run_job(*job);
       if (jobs_.size() == 0) return;
       // After a suspend the job may have gone on in another thread, which needs its own runner.
@@ -256,16 +257,17 @@ class ArenaTasks final : public ReadyQueue, private Job {
     }
   }
 
-  /// Waits for the jobs up to number `last`, but for those whose threads are inside exit().
-  void await_jobs(std::uint64_t last, Clock::time_point deadline) {
+  /// Waits for the jobs up to number `last`, or else for all that have started, but for those whose
+  /// threads are inside exit().
+  void await_jobs(std::optional<std::uint64_t> last, Clock::time_point deadline) {
     const auto is_awaited = [last](const auto& entry) {
       const Runner& runner = entry.second;
-      return runner.job_number <= last && runner.thread != std::this_thread::get_id() &&
+      return (!last || runner.job_number <= *last) && runner.thread != std::this_thread::get_id() &&
              runner.thread != ExitGuard::caller();
     };
     for (; Clock::now() < deadline; std::this_thread::sleep_for(pause)) {
       const std::lock_guard lock(mutex_);
-      if (jobs_.popped() >= last && std::ranges::none_of(running_, is_awaited)) return;
+      if (jobs_.popped() >= last.value_or(0) && std::ranges::none_of(running_, is_awaited)) return;
     }
   }
 

@@ -25,7 +25,7 @@ class RegionJobs {
 
   void open() {
     const std::lock_guard lock(mutex_);
-    owe_up_to(std::numeric_limits<std::uint64_t>::max());
+    owe_up_to(all);
   }
   void finish() {
     const std::lock_guard lock(mutex_);
@@ -39,8 +39,16 @@ class RegionJobs {
 
   /// Gives jobs to `run` until none may start. False if the region is no longer open then.
   bool run_all(const auto& run) {
-    std::atomic<std::uint64_t> number = 0;
     std::unique_lock lock(mutex_);
+    if (last_owed_ == all) {
+      // Until `finish`, the whole run counts as one job that is owed, which saves it the lock.
+      count(0, 1);
+      lock.unlock();
+      while (Job* const job = last_owed_ == all ? jobs_.pop() : nullptr) run(*job);
+      lock.lock();
+      count(0, -1);
+    }
+    std::atomic<std::uint64_t> number = 0;
     while (Job* const job = owes_any() ? jobs_.pop(&number) : nullptr) {
       count(number, 1);
       lock.unlock();
@@ -58,6 +66,8 @@ class RegionJobs {
   }
 
  private:
+  static constexpr std::uint64_t all = std::numeric_limits<std::uint64_t>::max();
+
   /// No job after `last` may have started.
   void owe_up_to(std::uint64_t last) {
     last_owed_ = last;
@@ -70,8 +80,8 @@ class RegionJobs {
   }
 
   landfall::detail::WaitingJobs& jobs_;
-  std::mutex mutex_;
-  std::uint64_t last_owed_ = 0;
+  std::atomic<std::uint64_t> last_owed_{0};  ///< It changes only under the lock.
+  alignas(64) std::mutex mutex_;
   int running_ = 0;
   int running_owed_ = 0;
 };

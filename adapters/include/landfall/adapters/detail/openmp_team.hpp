@@ -22,6 +22,7 @@
 
 #include "landfall/adapters/detail/busy_time.hpp"
 #include "landfall/adapters/detail/openmp_jobs.hpp"
+#include "landfall/adapters/detail/openmp_spare_tasks.hpp"
 #include "landfall/adapters/detail/stall_warning.hpp"
 #include "landfall/adapters/detail/waiting_jobs.hpp"
 #include "landfall/adapters/detail/wake_up.hpp"
@@ -114,6 +115,8 @@ class Team final : public ReadyQueue, public std::enable_shared_from_this<Team> 
 
   static constexpr std::chrono::milliseconds first_retry{1};
   static constexpr std::chrono::milliseconds longest_retry{32};
+  /// How long jobs go without a runner before a spare is spent. An error can wait that long.
+  static constexpr std::chrono::milliseconds spare_period{1000};
 
   static void run_job(Job& job) {
     TaskGroups::call([&] { job.run(); });
@@ -125,26 +128,38 @@ class Team final : public ReadyQueue, public std::enable_shared_from_this<Team> 
 
   void dispatch() {
     workers_ = omp_get_num_threads() - 1;
+    SpareTasks spares;
+    spares.make([this] { start_runner(); });
     // It grows, so that a stream of slow jobs is cut off in the end.
     Clock::duration patience = first_retry;
-    for (dispatch_while_open(); !ends_within(patience); dispatch_while_open()) {
+    for (dispatch_while_open(spares); !ends_within(patience); dispatch_while_open(spares)) {
       region_.owe_those_that_run();
       patience *= 2;
     }
+    while (!spares.empty()) release_a_runner(spares);
   }
 
   /// OpenMP does not promise that another thread ever takes a task, and libomp can miss the wake-up
   /// of a thread that is just falling asleep. So while runners stay unstarted, this makes more.
-  void dispatch_while_open() {
+  void dispatch_while_open(SpareTasks& spares) {
     Clock::duration retry = first_retry;
+    Clock::time_point spare_due = Clock::now() + spare_period;
     for (bool is_late = false; region_.stage() == Stage::open;) {
       const std::size_t wanted = std::min<std::size_t>(jobs_.size(), workers_);
       const std::size_t unstarted = unstarted_;
       for (std::size_t n = unstarted; n < wanted; ++n) make_a_runner();
       if (is_late && wanted > 0 && unstarted >= wanted) make_a_runner();
 
+      if (!std::exchange(was_refused_, false) || unstarted_ > 0) {
+        spare_due = Clock::now() + spare_period;
+      } else if (Clock::now() > spare_due && !spares.empty()) {
+        release_a_runner(spares);
+        spare_due = Clock::now() + spare_period;
+      }
+
       if (wanted == 0 && unstarted == 0) {
         dispatcher_.sleep();
+        spare_due = Clock::now() + spare_period;
         is_late = false;
       } else {
         is_late = !dispatcher_.sleep_for(retry);
@@ -165,10 +180,21 @@ class Team final : public ReadyQueue, public std::enable_shared_from_this<Team> 
   void make_a_runner() {
     ++unstarted_;
 #pragma omp task priority(omp_get_max_task_priority())
-    {
-      --unstarted_;
-      // A runtime whose queues are full runs a new task at once, on its maker.
-      if (omp_get_thread_num() != 0 && !region_.run_all(run_job)) dispatcher_.wake();
+    start_runner();
+  }
+
+  void release_a_runner(SpareTasks& spares) {
+    ++unstarted_;
+    spares.release_one();
+  }
+
+  /// A runtime whose queues are full runs a new task at once, on its maker.
+  void start_runner() {
+    --unstarted_;
+    if (omp_get_thread_num() == 0) {
+      was_refused_ = true;
+    } else if (!region_.run_all(run_job)) {
+      dispatcher_.wake();
     }
   }
 
@@ -207,6 +233,7 @@ class Team final : public ReadyQueue, public std::enable_shared_from_this<Team> 
   std::atomic<bool> is_open_{false};
   std::atomic<unsigned> workers_{1};
   std::atomic<unsigned> unstarted_{0};                        ///< Runners.
+  bool was_refused_ = false;                                  ///< Only thread 0 uses it.
   std::array<std::atomic<std::thread::id>, 1024> members_{};  ///< Read without a lock.
   std::mutex cores_mutex_;
   std::vector<unsigned> cores_;

@@ -1,12 +1,14 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
-#include <mutex>
+#include <thread>
 #include <utility>
 
-#include "landfall/job_stack.hpp"
+#include "landfall/job_line.hpp"
 
 namespace landfall::detail {
 
@@ -14,43 +16,36 @@ namespace landfall::detail {
 /// worker cannot hold up the network.
 class WaitingJobs {
  public:
-  void push(Batch batch) {
-    pushed_ += batch.size();
-    incoming_.push(std::move(batch));
-  }
+  void push(Batch batch) { line_.push(std::move(batch)); }
 
-  /// The oldest job, or null. `number` gets its place among all, from 1, before `popped` counts it.
+  /// The oldest job, or null. `number` is 0 before `popped` counts the job, and then gets its place
+  /// among all, from 1.
   Job* pop(std::atomic<std::uint64_t>* number = nullptr) {
-    if (size() == 0) return nullptr;
-    const std::lock_guard lock(mutex_);
-    if (taken_.empty()) taken_.append(incoming_.take());
-    if (taken_.empty() || is_halted_) return nullptr;
-    if (number != nullptr) number->store(popped_ + 1, std::memory_order_release);
-    popped_.store(popped_ + 1, std::memory_order_release);
-    return taken_.pop();
+    if (number != nullptr) *number = 0;
+    for (int tries = 1; !is_halted_; ++tries) {
+      if (const JobLine::Taken next = line_.take(); next.job != nullptr) {
+        if (number != nullptr) number->store(next.number, std::memory_order_release);
+        return next.job;
+      }
+      if (line_.empty()) break;
+      // Another thread is about to show the next, and a runtime is slow to send this one back.
+      tries < 32 ? std::this_thread::yield()
+                 : std::this_thread::sleep_for(std::chrono::microseconds(50));
+    }
+    return nullptr;
   }
 
-  /// From now on `pop` returns null.
-  void halt() {
-    const std::lock_guard lock(mutex_);
-    is_halted_ = true;
-  }
+  /// Each `pop` that begins from now on returns null.
+  void halt() { is_halted_ = true; }
 
   /// It may include jobs whose push has not finished, which `pop` cannot return yet.
-  [[nodiscard]] std::size_t size() const {
-    const std::uint64_t popped = popped_;  // First, so that it cannot exceed the other.
-    return pushed_ - popped;
-  }
-  [[nodiscard]] std::uint64_t pushed() const { return pushed_; }
-  [[nodiscard]] std::uint64_t popped() const { return popped_; }
+  [[nodiscard]] std::size_t size() const { return line_.size(); }
+  [[nodiscard]] std::uint64_t pushed() const { return line_.pushed(); }
+  [[nodiscard]] std::uint64_t popped() const { return line_.taken(); }
 
  private:
-  JobStack incoming_;
-  std::atomic<std::uint64_t> pushed_{0};
-  alignas(64) std::mutex mutex_;
-  Batch taken_;
-  std::atomic<std::uint64_t> popped_{0};
-  bool is_halted_ = false;
+  std::atomic<bool> is_halted_{false};
+  JobLine line_{std::max(std::thread::hardware_concurrency(), 1U)};
 };
 
 }  // namespace landfall::detail

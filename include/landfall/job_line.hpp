@@ -9,7 +9,7 @@
 #include "landfall/handover.hpp"
 #include "landfall/job_stack.hpp"
 
-namespace landfall::scheduling {
+namespace landfall::detail {
 
 /// Jobs for many workers, which take them strictly oldest first. No call sleeps, spins or
 /// allocates.
@@ -21,13 +21,13 @@ class JobLine {
  public:
   struct Taken {
     Job* job = nullptr;
-    std::uint64_t number = 0;  ///< From 1, and higher for a later job.
+    std::uint64_t number = 0;  ///< Its place among all, from 1.
   };
 
   explicit JobLine(std::size_t workers) : ring_(std::bit_ceil(workers * places_per_worker)) {}
 
   void push(Batch jobs) {
-    unshown_.fetch_add(jobs.size(), std::memory_order_relaxed);
+    pushed_ += jobs.size();
     incoming_.push(std::move(jobs));
   }
 
@@ -51,31 +51,37 @@ class JobLine {
   [[nodiscard]] bool empty() const {
     return incoming_.empty() && rest_state_ == Rest::none && available_ <= 0;
   }
-  /// Roughly, while others push or take.
+  /// It may include jobs whose push has not finished, which `take` cannot return yet.
   [[nodiscard]] std::size_t size() const {
-    return unshown_.load(std::memory_order_relaxed) +
-           std::max<std::int64_t>(available_.load(std::memory_order_relaxed), 0);
+    const std::uint64_t gone = taken();  // First, so that it cannot exceed the other.
+    return pushed_ - gone;
+  }
+  [[nodiscard]] std::uint64_t pushed() const { return pushed_; }
+  /// The jobs up to this number have left the line.
+  [[nodiscard]] std::uint64_t taken() const {
+    const std::uint64_t tickets = tickets_;
+    return tickets - std::min<std::uint64_t>(tickets, blanks_);
   }
 
  private:
   static constexpr std::size_t places_per_worker = 256;
 
   struct Place {
-    std::atomic<std::uint64_t> number{0};  ///< 0 while it is free.
-    Job* job = nullptr;
+    std::atomic<std::uint64_t> ticket{0};  ///< 0 while it is free.
+    Taken content;
   };
   enum class Rest { none, some, in_use };
 
-  Place& place_of(std::uint64_t number) { return ring_[number & (ring_.size() - 1)]; }
+  Place& place_of(std::uint64_t ticket) { return ring_[ticket & (ring_.size() - 1)]; }
 
   Taken take_shown() {
-    const std::uint64_t number = ++taken_;
-    Place& place = place_of(number);
-    if (place.number.load(std::memory_order_acquire) != number) return {};  // It was passed over.
-    detail::take_over_at(this);
-    Job* const job = place.job;
-    place.number.store(0, std::memory_order_release);
-    return {job, number};
+    const std::uint64_t ticket = ++tickets_;
+    Place& place = place_of(ticket);
+    if (place.ticket.load(std::memory_order_acquire) != ticket) return {};  // A blank.
+    take_over_at(this);
+    const Taken content = place.content;
+    place.ticket.store(0, std::memory_order_release);
+    return content;
   }
 
   [[nodiscard]] bool can_show() const {
@@ -86,19 +92,19 @@ class JobLine {
   bool show_more() {
     if (!can_show() || rest_state_.exchange(Rest::in_use) == Rest::in_use) return false;
     const std::uint64_t first = shown_;
-    const std::uint64_t last = taken_ + ring_.size();
-    std::size_t jobs = 0;
+    const std::uint64_t last = tickets_ + ring_.size();
+    std::uint64_t blanks = blanks_;
     if (rest_.size() < last - first) rest_.append(incoming_.take());
     while (shown_ < last && !rest_.empty()) {
       Place& place = place_of(++shown_);
-      // A worker that lost its core a whole lap ago has yet to take this one.
-      if (place.number.load(std::memory_order_acquire) != 0) continue;
-      place.job = rest_.pop();
-      place.number.store(shown_, std::memory_order_release);
-      ++jobs;
+      if (place.ticket.load(std::memory_order_acquire) != 0) {
+        blanks_ = ++blanks;  // A worker that lost its core a lap ago has yet to empty this place.
+        continue;
+      }
+      place.content = {rest_.pop(), shown_ - blanks};
+      place.ticket.store(shown_, std::memory_order_release);
     }
-    detail::hand_over_at(this);
-    unshown_.fetch_sub(jobs, std::memory_order_relaxed);
+    hand_over_at(this);
     const auto added = static_cast<std::int64_t>(shown_ - first);
     low_water_.store((available_.fetch_add(added) + added) / 2, std::memory_order_relaxed);
     rest_state_ = rest_.empty() ? Rest::none : Rest::some;
@@ -108,17 +114,18 @@ class JobLine {
   std::vector<Place> ring_;
 
   alignas(64) JobStack incoming_;
-  std::atomic<std::size_t> unshown_{0};
+  std::atomic<std::uint64_t> pushed_{0};
 
   /// Shown and not claimed. A claim that finds none takes it below zero for a moment.
   alignas(64) std::atomic<std::int64_t> available_{0};
-  std::atomic<std::uint64_t> taken_{0};
+  std::atomic<std::uint64_t> tickets_{0};
+  std::atomic<std::uint64_t> blanks_{0};  ///< Tickets that have no job.
   std::atomic<std::int64_t> low_water_{0};
 
   /// Whoever sets `in_use` owns the two members below.
   alignas(64) std::atomic<Rest> rest_state_{Rest::none};
-  Batch rest_;  ///< Off the stack, with no room in the ring.
-  std::uint64_t shown_ = 0;
+  alignas(64) Batch rest_;   ///< Off the stack, with no room in the ring.
+  std::uint64_t shown_ = 0;  ///< The last ticket that has a place.
 };
 
-}  // namespace landfall::scheduling
+}  // namespace landfall::detail
