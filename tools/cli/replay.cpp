@@ -134,16 +134,10 @@ struct Threads {
   unsigned reserved_cores;
 };
 
-/// Unasked, cores are reserved only where no other rank uses them, and never against `--workers`.
 Threads threads_for(const ReplayArguments& arguments, const Options& job, Rank ranks_on_host) {
   const unsigned share = arguments.workers_among(ranks_on_host);
   const unsigned own = arguments.starts_ranks ? arguments.cores : os::allowed_cores().size();
-  unsigned reserved = arguments.reserved_cores.value_or(job.reserved_cores);
-  if (!arguments.reserved_cores && !is_set("LANDFALL_RESERVED_CORES") &&
-      job.progress_cores.empty() && arguments.workers == 0 && share == own &&
-      std::max(job.size, ranks_on_host) > 1) {
-    reserved = replay::cores_worth_reserving(own);
-  }
+  const unsigned reserved = arguments.reserved_cores.value_or(job.reserved_cores);
   if (reserved > 0 && own == 0) {
     throw std::invalid_argument("ranks that share their cores can reserve none: give --cores");
   }

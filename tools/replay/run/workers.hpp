@@ -12,10 +12,6 @@ inline WorkerClass worker_class_named(std::string_view name) {
   return name == "background" ? WorkerClass::background : WorkerClass::normal;
 }
 
-/// For a rank that has `cores` to itself. On a smaller one, a core is worth more to the tasks than
-/// prompt messages are. journal/reserved-cores.md has the figures.
-inline unsigned cores_worth_reserving(unsigned cores) { return cores >= 16 ? 2 : 0; }
-
 /// Unless `pin` says otherwise, only background workers that fill the cores are pinned: the kernel
 /// takes their cores for idle, and would put two on one. Others that fill them are kept apart.
 inline SchedulerOptions worker_options(unsigned workers, WorkerClass worker_class,
