@@ -54,11 +54,21 @@ class Sleepers {
   /// Wakes the first sleeper, so that a chain stays on one warm core and the last workers rest.
   /// False if none is sure to come.
   bool wake_one() {
+    return wake_cheapest([](std::size_t) { return 0; });
+  }
+
+  /// The same, for the one of the first few sleepers that has the lowest `cost(worker)`.
+  bool wake_cheapest(const auto& cost) {
     // A sleeper that pushes from inside its turn on the sockets is woken at no cost.
     if (this_threads_.sleepers == this && wake(this_threads_.worker)) return true;
     for (std::size_t word = 0; word < asleep_.size(); ++word) {
       for (std::uint64_t bits = 0; (bits = asleep_[word]) != 0;) {
-        if (wake(word * 64 + std::countr_zero(bits))) return true;
+        std::size_t best = word * 64 + std::countr_zero(bits);
+        for (int seen = 1; seen < most_compared && (bits &= bits - 1) != 0; ++seen) {
+          const std::size_t other = word * 64 + std::countr_zero(bits);
+          if (cost(other) < cost(best)) best = other;
+        }
+        if (wake(best)) return true;
       }
     }
     return false;
@@ -69,6 +79,8 @@ class Sleepers {
   }
 
  private:
+  static constexpr int most_compared = 16;
+
   /// Unlike a semaphore, it tells whether the worker was really asleep. One that was not may have
   /// lost its core on the way there, or be held by a signal handler, and must delay no job.
   struct Futex final : IdleWait {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <queue>
 #include <vector>
 
@@ -61,6 +62,10 @@ class Dataflow {
   Dataflow(const Part& part, const Window& window, std::uint64_t relayed_share = 0);
 
   void start(Actions& actions) { admit(actions); }
+  /// The task that `take_ready` would return.
+  [[nodiscard]] std::optional<BlockIndex> most_urgent() const {
+    return ready_.empty() ? std::nullopt : std::optional(ready_.top().index);
+  }
   BlockIndex take_ready();
   /// From now on, ready tasks before `position` run ahead of all others.
   void hurry(Position position);

@@ -1,5 +1,6 @@
 #include "replay/run/runner.hpp"
 
+#include <array>
 #include <cstring>
 
 #include <fmt/format.h>
@@ -83,11 +84,22 @@ std::uint64_t relayed_share_of(const Part& part, const Window& window) {
                                     (usable(relayed) + usable(all - relayed) + 1));
 }
 
+/// What the calling thread's turn has asked for. It is done once the lock is free.
+thread_local Actions actions;
+
 Error no_memory() {
   return {ErrorCode::no_room, "out of memory for blocks: lower --memory, or use more ranks"};
 }
 
 }  // namespace
+
+void Runner::unless_out_of_memory(const auto& step) {
+  try {
+    step();
+  } catch (const std::bad_alloc&) {
+    fail(no_memory());
+  }
+}
 
 Runner::Runner(const Part& part, const Window& window, Messenger& messenger, Scheduler& scheduler,
                Failure& failure, Resumption resumption)
@@ -97,6 +109,7 @@ Runner::Runner(const Part& part, const Window& window, Messenger& messenger, Sch
       failure_(failure),
       resumption_(std::move(resumption)),
       relayed_share_(messenger.store_channel() != nullptr ? relayed_share_of(part, window) : 0),
+      next_tasks_(scheduler.workers()),
       dataflow_(part, window, relayed_share_),
       tally_{.digest = resumption_.digest},
       pool_(std::make_shared<BlockPool>(
@@ -129,53 +142,55 @@ Runner::~Runner() {
 
 void Runner::post_receives(const JobClock& clock) {
   clock_ = clock;
-  advance([&](Actions& actions) {
-    dataflow_.start(actions);
-    first_ready_tasks_ = std::exchange(actions.ready_tasks, 0);
-  });
+  const Turn turn(*this);
+  unless_out_of_memory([this] { dataflow_.start(actions); });
+  first_ready_tasks_ = std::exchange(actions.ready_tasks, 0);
 }
 
 bool Runner::finished() {
-  const std::lock_guard lock(mutex_);
+  const Turn turn(*this);
   return dataflow_.finished();
 }
 
 std::uint32_t Runner::tasks_done() {
-  const std::lock_guard lock(mutex_);
+  const Turn turn(*this);
   return dataflow_.tasks_done();
 }
 
 Tally Runner::tally() {
-  const std::lock_guard lock(mutex_);
+  const Turn turn(*this);
   tally_.peak_in_flight = dataflow_.peak_in_flight();
   return tally_;
 }
 
 void Runner::hurry_to(Position cut) {
-  const std::lock_guard lock(mutex_);
+  const Turn turn(*this);
   dataflow_.hurry(cut);
 }
 
 void Runner::pass_cut(Position cut) {
-  const std::lock_guard lock(mutex_);
+  const Turn turn(*this);
   for (const BlockIndex block : cuts_->pass(cut)) release(block);
 }
 
 void Runner::run_most_urgent(unsigned worker) {
   if (failure_.raised()) return;
-  try {
+  unless_out_of_memory([&] {
     const BlockIndex task = take_task();
     task < resumption_.given.size() ? restore_block(task) : run_task(task, worker);
-  } catch (const std::bad_alloc&) {
-    fail(no_memory());
-  }
+  });
 }
 
 BlockIndex Runner::take_task() {
-  const std::lock_guard lock(mutex_);
-  const BlockIndex task = dataflow_.take_ready();
-  allocate(task);
-  return task;
+  if (const auto next = next_tasks_.take()) return *next;
+  const Turn turn(*this);
+  if (const auto next = next_tasks_.take()) return *next;
+  return choose_task();
+}
+
+BlockIndex Runner::choose_task() {
+  allocate(dataflow_.most_urgent().value());
+  return dataflow_.take_ready();
 }
 
 void Runner::run_task(BlockIndex task, unsigned worker) {
@@ -198,14 +213,12 @@ void Runner::run_task(BlockIndex task, unsigned worker) {
   scheduler_.note_task(worker, nanoseconds(stamp.due_ns - begin_ns), cpu);
   if (!spans_.empty()) spans_[task] = {begin_ns, stamp.due_ns, worker};
   publish_if_relayed(task);
-  advance([&](Actions& actions) {
-    note_done(task, common::mix(value));
-    tally_.last_task_ns = std::max(tally_.last_task_ns, stamp.due_ns);
-    tally_.work += work;
-    tally_.task_cpu += cpu;
-    tally_.task_wall += nanoseconds(stamp.due_ns - begin_ns);
-    dataflow_.handle_task_done(task, actions);
-  });
+  report(std::array<Event, 1>{TaskDone{.task = task,
+                                       .digest = common::mix(value),
+                                       .due_ns = due_ns,
+                                       .work = work,
+                                       .cpu = cpu,
+                                       .wall = nanoseconds(due_ns - begin_ns)}});
 }
 
 void Runner::restore_block(BlockIndex task) {
@@ -217,21 +230,13 @@ void Runner::restore_block(BlockIndex task) {
   }
   std::ranges::copy(saved, memory_[task].begin());
   publish_if_relayed(task);
-  advance([&](Actions& actions) {
-    note_done(task, 0);
-    dataflow_.handle_task_done(task, actions);
-  });
+  report(std::array<Event, 1>{TaskDone{.task = task}});
 }
 
 void Runner::publish_if_relayed(BlockIndex task) {
   if (!is_relayed(task)) return;
   relays_->publish(part_.blocks[task].position, memory_[task],
                    part_.tasks[task].sends_end - part_.sends_begin(task));
-}
-
-void Runner::note_done(BlockIndex task, std::uint64_t digest) {
-  tally_.digest += digest;
-  if (cuts_ && cuts_->handle_task_done(task, digest)) scheduler_.alert();
 }
 
 /// A block's first consumer on this rank checks all of it. Returns a hash of the inputs' values.
@@ -264,45 +269,104 @@ void Runner::handle_received(BlockIndex block, const Completion& done) {
   // A restored block was stamped by another run's clock.
   const bool is_timed = part_.blocks[block].position >= resumption_.start;
   if (!spans_.empty() && is_timed) spans_[block] = {due_ns, ready_ns};
-  advance([&](Actions& actions) {
-    if (is_timed && part_.blocks[block].bytes <= max_record_bytes) {
-      tally_.record_waits.add(ready_ns - due_ns);
-      tally_.callback_waits.add(called_ns - due_ns);
-      if (part_.blocks[block].priority == urgent_priority)
-        tally_.urgent_waits.add(ready_ns - due_ns);
-    }
-    dataflow_.handle_received(block, actions);
-  });
+  gather(Received{.block = block,
+                  .is_timed = is_timed,
+                  .wait_ns = ready_ns - due_ns,
+                  .callback_wait_ns = called_ns - due_ns});
 }
 
 void Runner::handle_sent(Actions::Send send, const Completion& done) {
   if (!done.ok()) return fail(done.error);
-  advance([&](Actions& actions) { dataflow_.handle_sent(send, actions); });
+  gather(send);
 }
 
-template <typename Step>
-void Runner::advance(Step step) {
+void Runner::gather(const Event& event) {
+  // More would keep the tasks that the first ones make ready waiting.
+  constexpr std::size_t most_gathered = 32;
+  thread_local std::vector<Event> gathered;
+  thread_local Runner* owner = nullptr;
+  const auto report_all = [] {
+    if (!gathered.empty()) owner->report(gathered);
+    gathered.clear();
+  };
+  if (owner != this) report_all();
+  owner = this;
+  unless_out_of_memory([&] {
+    gathered.push_back(event);
+    if (gathered.size() == 1) Scheduler::after_this_batch(Job::from(report_all));
+    if (gathered.size() == most_gathered) report_all();
+  });
+}
+
+void Runner::report(std::span<const Event> events) {
   if (failure_.raised()) return;
-  thread_local Actions actions;
-  actions.clear();
-  try {
-    std::unique_lock lock(mutex_);
-    step(actions);
-    for (const BlockIndex block : actions.releases) {
-      if (!cuts_ || !cuts_->keeps(block)) release(block);
-    }
-    for (const BlockIndex block : actions.receives) allocate(block);
-    const bool finished = dataflow_.finished();
-    lock.unlock();
-    post(actions);
-    if (finished) scheduler_.alert();
-  } catch (const std::bad_alloc&) {
-    fail(no_memory());
+  const auto apply_all = [this](std::span<const Event> all) {
+    unless_out_of_memory([&] {
+      for (const Event& event : all) std::visit([this](const auto& one) { apply(one); }, event);
+    });
+  };
+  bool is_left = false;
+  const auto leave = [&] {
+    is_left = true;
+    return Job::from(
+        [apply_all, own = std::vector(events.begin(), events.end())] { apply_all(own); });
+  };
+  unless_out_of_memory([&] {
+    if (!mutex_.lock_or_leave(leave)) return;
+    if (!is_left) apply_all(events);
+    end_turn(Scheduler::Caller::takes_a_task);
+  });
+}
+
+void Runner::apply(const TaskDone& done) {
+  tally_.digest += done.digest;
+  tally_.last_task_ns = std::max(tally_.last_task_ns, done.due_ns);
+  tally_.work += done.work;
+  tally_.task_cpu += done.cpu;
+  tally_.task_wall += done.wall;
+  if (cuts_ && cuts_->handle_task_done(done.task, done.digest)) scheduler_.alert();
+  dataflow_.handle_task_done(done.task, actions);
+}
+
+void Runner::apply(const Received& received) {
+  const Part::Block& block = part_.blocks[received.block];
+  if (received.is_timed && block.bytes <= max_record_bytes) {
+    tally_.record_waits.add(received.wait_ns);
+    tally_.callback_waits.add(received.callback_wait_ns);
+    if (block.priority == urgent_priority) tally_.urgent_waits.add(received.wait_ns);
+  }
+  dataflow_.handle_received(received.block, actions);
+}
+
+void Runner::apply(Actions::Send sent) { dataflow_.handle_sent(sent, actions); }
+
+void Runner::end_turn(Scheduler::Caller caller) {
+  do {
+    mutex_.run_what_is_left();
+    unless_out_of_memory([this] { prepare_actions(); });
+    const bool has_finished = dataflow_.finished() && !std::exchange(has_alerted_, true);
+    mutex_.unlock();
+    if (!failure_.raised()) unless_out_of_memory([&] { post(caller); });
+    actions.clear();
+    if (has_finished) scheduler_.alert();
+  } while (mutex_.lock_if_jobs_are_left());
+}
+
+void Runner::prepare_actions() {
+  if (failure_.raised()) return;
+  for (const BlockIndex block : actions.releases) {
+    if (!cuts_ || !cuts_->keeps(block)) release(block);
+  }
+  for (const BlockIndex block : actions.receives) allocate(block);
+  while (const auto task = dataflow_.most_urgent()) {
+    const std::uint64_t work_us = part_.tasks[*task].work_us;
+    if (!next_tasks_.has_room_for(work_us)) break;
+    next_tasks_.add(choose_task(), work_us);
   }
 }
 
-void Runner::post(const Actions& actions) {
-  scheduler_.add_tasks(*this, actions.ready_tasks);
+void Runner::post(Scheduler::Caller caller) {
+  scheduler_.add_tasks(*this, actions.ready_tasks, caller);
   for (const Actions::Send send : actions.sends) {
     const Part::Send& route = part_.sends[send.index];
     const Position tag = part_.blocks[send.block].position;
@@ -351,7 +415,7 @@ void Runner::release(BlockIndex block) {
 
 Pinned Runner::pin(BlockIndex block) {
   if (is_pinned(block)) return {};
-  const std::lock_guard lock(mutex_);
+  const Turn turn(*this);
   std::shared_ptr<Lent>& lent = lent_[block];
   if (!lent) lent = std::make_shared<Lent>(Lent{pool_});
   return {memory_[block], lent};

@@ -5,14 +5,16 @@
 #include <cstdint>
 #include <optional>
 #include <unordered_map>
+#include <variant>
 #include <vector>
 
 #include "landfall/block_pool.hpp"
 #include "replay/messaging/team.hpp"
 #include "replay/plan/dataflow.hpp"
-#include "replay/run/adaptive_mutex.hpp"
+#include "replay/run/combining_mutex.hpp"
 #include "replay/run/cuts.hpp"
 #include "replay/run/failure.hpp"
+#include "replay/run/next_tasks.hpp"
 #include "replay/run/relayed_blocks.hpp"
 #include "replay/run/scheduler.hpp"
 #include "replay/run/task_clock.hpp"
@@ -44,7 +46,8 @@ struct Resumption {
   bool warms_memory = true;
 };
 
-/// Drives one part's `Dataflow` with real workers, memory and messages. Only workers take its lock.
+/// Drives one part's `Dataflow` with real workers, memory and messages. No progress thread takes
+/// its lock, and a worker does so about once for each task. See journal/ready-queues.md.
 ///
 /// Call `post_receives`, then `start`, then wait for `finished` or a failure. Before destroying
 /// it, see that the messenger has nothing pending and the scheduler is idle.
@@ -66,7 +69,7 @@ class Runner final : private TaskSource {
 
   /// Calls `use(cuts)` under the lock.
   auto with_cuts(const auto& use) {
-    const std::lock_guard lock(mutex_);
+    const Turn turn(*this);
     return use(cuts_.value());
   }
   /// Has the tasks before the cut run first.
@@ -89,20 +92,55 @@ class Runner final : private TaskSource {
     Block memory{};
   };
 
+  struct TaskDone {
+    BlockIndex task;
+    std::uint64_t digest = 0;
+    std::int64_t due_ns = 0;
+    std::chrono::nanoseconds work{};
+    std::chrono::nanoseconds cpu{};
+    std::chrono::nanoseconds wall{};
+  };
+  struct Received {
+    BlockIndex block;
+    bool is_timed;
+    std::int64_t wait_ns;
+    std::int64_t callback_wait_ns;
+  };
+  using Event = std::variant<TaskDone, Received, Actions::Send>;
+
+  /// Holds the lock.
+  class Turn {
+   public:
+    explicit Turn(Runner& runner) : runner_(runner) { runner_.mutex_.lock(); }
+    Turn(const Turn&) = delete;
+    ~Turn() { runner_.end_turn(Scheduler::Caller::is_busy); }
+
+   private:
+    Runner& runner_;
+  };
+
   void run_most_urgent(unsigned worker) override;
   BlockIndex take_task();
+  BlockIndex choose_task();
   void run_task(BlockIndex task, unsigned worker);
   void restore_block(BlockIndex task);
   void publish_if_relayed(BlockIndex task);
-  void note_done(BlockIndex task, std::uint64_t digest);
   std::uint64_t read_inputs(BlockIndex task, TaskClock& task_clock);
   void handle_received(BlockIndex block, const Completion& done);
   void handle_sent(Actions::Send send, const Completion& done);
 
-  /// Calls `step(actions)` under the lock, and acts after letting go of it.
-  template <typename Step>
-  void advance(Step step);
-  void post(const Actions& actions);
+  /// Reports it together with the events of the other callbacks in this batch.
+  void gather(const Event& event);
+  /// Applies them under the lock, or leaves that to its holder.
+  void report(std::span<const Event> events);
+  void apply(const TaskDone& done);
+  void apply(const Received& received);
+  void apply(Actions::Send sent);
+  /// Applies the events that others have left, lets go of the lock, and then posts.
+  void end_turn(Scheduler::Caller caller);
+  void prepare_actions();
+  void unless_out_of_memory(const auto& step);
+  void post(Scheduler::Caller caller);
   void post_receive(BlockIndex incoming);
   void allocate(BlockIndex block);
   void release(BlockIndex block);
@@ -127,7 +165,9 @@ class Runner final : private TaskSource {
   JobClock clock_;
   std::uint32_t first_ready_tasks_ = 0;
 
-  AdaptiveMutex mutex_;
+  NextTasks next_tasks_;
+  CombiningMutex mutex_;
+  bool has_alerted_ = false;
   Dataflow dataflow_;
   std::optional<Cuts> cuts_;
   Tally tally_;

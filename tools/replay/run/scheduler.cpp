@@ -5,13 +5,23 @@
 #include <ctime>
 
 #include "os/affinity.hpp"
-#include "scheduling/idle_slot.hpp"
 #include "scheduling/worker_thread.hpp"
 
 namespace landfall::replay {
 namespace {
 
+constexpr std::uint32_t most_woken_at_once = 16;
+
 thread_local const Scheduler* this_threads_scheduler = nullptr;
+thread_local Batch* running_batch = nullptr;
+
+/// Takes one from `count`. False if it is zero.
+bool try_decrement(std::atomic<std::uint32_t>& count) {
+  for (std::uint32_t seen = count; seen != 0;) {
+    if (count.compare_exchange_weak(seen, seen - 1)) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -22,7 +32,7 @@ std::chrono::nanoseconds cpu_time(clockid_t clock) {
 }
 
 Scheduler::Scheduler(const SchedulerOptions& options)
-    : options_(options), states_(options.workers) {
+    : options_(options), states_(options.workers), sleepers_(options.workers) {
   sem_init(&alerts_, 0, 0);
   try {
     for (unsigned worker = 0; worker < options.workers; ++worker) {
@@ -41,7 +51,7 @@ Scheduler::~Scheduler() {
 
 void Scheduler::stop() {
   stopping_ = true;
-  wake(workers());
+  sleepers_.wake_all();
 }
 
 std::chrono::nanoseconds Scheduler::cpu_time() {
@@ -61,15 +71,15 @@ void Scheduler::push(Batch batch) noexcept {
 }
 
 void Scheduler::cooperate(const std::function<std::unique_ptr<IdleWait>()>& make_wait) {
-  for (WorkerState& state : states_) state.idle.use(make_wait());
+  for (unsigned worker = 0; worker < workers(); ++worker) sleepers_.use(worker, make_wait());
 }
 
-void Scheduler::add_tasks(TaskSource& source, std::uint32_t count) {
+void Scheduler::add_tasks(TaskSource& source, std::uint32_t count, Caller caller) {
   if (count == 0) return;
   source_.store(&source, std::memory_order_relaxed);
   const std::uint32_t waiting = tasks_.fetch_add(count) + count;
-  // A worker is about to look for a task itself, and needs no wake-up to get one.
-  wake(this_threads_scheduler == this ? std::min(count, waiting - 1) : count);
+  const bool takes_one = this_threads_scheduler == this && caller == Caller::takes_a_task;
+  wake(takes_one ? std::min(count, waiting - 1) : count);
 }
 
 void Scheduler::note_task(unsigned worker, std::chrono::nanoseconds wall,
@@ -84,11 +94,11 @@ void Scheduler::wait_for_alert(std::chrono::milliseconds limit) {
   const auto until = std::chrono::nanoseconds((Clock::now() + limit).time_since_epoch()).count();
   const timespec deadline{.tv_sec = until / std::nano::den, .tv_nsec = until % std::nano::den};
   sem_clockwait(&alerts_, CLOCK_MONOTONIC, &deadline);
-  callbacks_.take().run_all();
+  run_callbacks();
 }
 
 void Scheduler::wait_until_idle() {
-  while (has_work() || sleepers_ < workers()) {
+  while (has_work() || sleepers_.count() < workers()) {
     std::this_thread::sleep_for(std::chrono::microseconds(200));
   }
 }
@@ -103,44 +113,44 @@ void Scheduler::work(unsigned worker) {
   this_threads_scheduler = this;
   Seating::Seat seat(seating_);
   while (!stopping_) {
-    callbacks_.take().run_all();
-    if (scheduling::try_decrement(tasks_)) {
+    run_callbacks();
+    if (try_decrement(tasks_)) {
+      wake_helpers();
       if (options_.keep_workers_apart) seat.take();
       source_.load(std::memory_order_relaxed)->run_most_urgent(worker);
     } else {
       seat.leave();
-      sleep(states_[worker].idle);
+      ++idle_;
+      sleepers_.sleep_unless(worker, [this] { return has_work() || stopping_; });
+      --idle_;
     }
   }
 }
 
-void Scheduler::sleep(scheduling::WorkerSlot& slot) {
-  ++sleepers_;
-  if (!slot.sleep_unless([this] { return has_work() || stopping_; })) --sleepers_;
+void Scheduler::run_callbacks() {
+  Batch batch = callbacks_.take();
+  running_batch = &batch;
+  batch.run_all();
+  running_batch = nullptr;
+}
+
+void Scheduler::after_this_batch(Job* job) {
+  running_batch != nullptr ? running_batch->push(job) : job->run();
+}
+
+/// One thread would take a millisecond to wake hundreds, so those that it has woken carry on.
+void Scheduler::wake_helpers() {
+  if (workers() <= most_woken_at_once || idle_ == 0) return;
+  const std::size_t wanted = tasks_ + sleepers_.count();
+  if (const std::size_t idle = idle_; wanted > idle) wake(wanted - idle);
 }
 
 /// The kernel counts a core that runs a background worker as idle, so it leaves progress threads
 /// there even while other cores are free. So tasks go to the workers that are pre-empted least.
-Scheduler::WorkerState* Scheduler::best_sleeper() {
-  WorkerState* best = nullptr;
-  for (WorkerState& state : states_) {
-    if (!state.idle.has_sleeper()) continue;
-    if (state.idle.is_callers()) return &state;
-    if (best == nullptr || state.preempted_share < best->preempted_share) best = &state;
-  }
-  return best;
-}
-
 std::uint32_t Scheduler::wake(std::uint32_t count) {
+  const auto cost = [this](std::size_t worker) { return states_[worker].preempted_share.load(); };
   std::uint32_t woken = 0;
-  while (woken < count && sleepers_ > 0) {
-    WorkerState* const sleeper = best_sleeper();
-    if (sleeper == nullptr) break;
-    IdleWait* const wait = sleeper->idle.claim();
-    if (wait == nullptr) continue;
-    --sleepers_;  // Before it runs, or `wait_until_idle` could count it as asleep.
-    if (wait->wake()) ++woken;
-  }
+  while (woken < std::min(count, most_woken_at_once) && sleepers_.wake_cheapest(cost)) ++woken;
   return woken;
 }
 

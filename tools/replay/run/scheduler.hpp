@@ -12,8 +12,8 @@
 #include "landfall/job_stack.hpp"
 #include "landfall/thread_pool.hpp"
 #include "replay/run/seating.hpp"
+#include "scheduling/sleepers.hpp"
 #include "scheduling/worker_cores.hpp"
-#include "scheduling/worker_slot.hpp"
 
 namespace landfall::replay {
 
@@ -44,6 +44,9 @@ class TaskSource {
 /// lock, so a pre-empted worker cannot hold up a progress thread.
 class Scheduler final : public ReadyQueue {
  public:
+  /// What a worker does next. One that is about to look for a task needs no wake-up to get one.
+  enum class Caller { takes_a_task, is_busy };
+
   explicit Scheduler(const SchedulerOptions& options);
   /// Runs what is queued, then joins the workers.
   ~Scheduler() override;
@@ -61,7 +64,9 @@ class Scheduler final : public ReadyQueue {
   /// From now on each worker sleeps in what `make_wait` makes for it, unless that is null.
   void cooperate(const std::function<std::unique_ptr<IdleWait>()>& make_wait);
   /// Has `source` called `count` more times. Wait until idle before changing to another source.
-  void add_tasks(TaskSource& source, std::uint32_t count);
+  void add_tasks(TaskSource& source, std::uint32_t count, Caller caller = Caller::takes_a_task);
+  /// From a callback: runs `job` on this thread, after the callbacks that came with that one.
+  static void after_this_batch(Job* job);
   /// Tells how long a task took on that worker, and for how much of that it had its core.
   void note_task(unsigned worker, std::chrono::nanoseconds wall, std::chrono::nanoseconds cpu);
 
@@ -73,7 +78,6 @@ class Scheduler final : public ReadyQueue {
 
  private:
   struct alignas(64) WorkerState {
-    scheduling::WorkerSlot idle;
     /// The share of its recent task time in which other threads had the core.
     std::atomic<float> preempted_share{0};
   };
@@ -81,18 +85,19 @@ class Scheduler final : public ReadyQueue {
   void stop();
   void work(unsigned worker);
   [[nodiscard]] bool has_work() const { return !callbacks_.empty() || tasks_ > 0; }
-  void sleep(scheduling::WorkerSlot& slot);
-  WorkerState* best_sleeper();
+  void run_callbacks();
+  void wake_helpers();
   /// Returns how many woke.
   std::uint32_t wake(std::uint32_t count);
 
   SchedulerOptions options_;
   std::vector<WorkerState> states_;
-  JobStack callbacks_;
-  std::atomic<std::uint32_t> sleepers_{0};
+  scheduling::Sleepers sleepers_;
+  std::atomic<bool> stopping_{false};
+  alignas(64) JobStack callbacks_;
+  alignas(64) std::atomic<std::uint32_t> idle_{0};  ///< Asleep, or on the way to or from that.
   alignas(64) std::atomic<std::uint32_t> tasks_{0};
   std::atomic<TaskSource*> source_{nullptr};
-  std::atomic<bool> stopping_{false};
   sem_t alerts_{};
   scheduling::WorkerCores cores_;
   alignas(64) Seating seating_;
