@@ -688,6 +688,7 @@ names, so search the whole page too.
 - [One failed tile to self failed every operation with self, and the next message slipped](new-tile-to-self-fails-others.md)
 - [A peer's tiles starved behind a debt for tiles that never moved](new-tiles-starve-behind-a-debt.md)
 - [The tasks of a C callback outlived its completion](openmp-c-callbacks-arguments.md)
+- [A lost peer's error waited 15 s behind GCC's OpenMP tasks](openmp-error-behind-ready-tasks.md)
 - [A readmission could leave an operation waiting for ever](paths-04-readmissions-that-hung.md)
 - [`on_room` spun at the limit on operations](public-11-on-room-spins.md)
 - [A rank could not reach its own host once the first card had gone](record-07-own-host.md)

@@ -6,6 +6,8 @@
 
 #include "landfall/node.hpp"
 #include "os/affinity.hpp"
+#include "replay/run/combining_mutex.hpp"
+#include "replay/run/next_tasks.hpp"
 #include "replay/run/workers.hpp"
 
 namespace landfall::replay {
@@ -53,6 +55,73 @@ TEST(Scheduler, TasksThatCallbacksMakeReadyReachEveryWorker) {
   scheduler.push(std::move(batch));
   scheduler.wait_until_idle();
   EXPECT_TRUE(all_running.try_wait());
+}
+
+TEST(Scheduler, WakesMoreWorkersThanOneThreadDoes) {
+  constexpr unsigned workers = 100;
+  Scheduler scheduler({.workers = workers, .worker_class = WorkerClass::normal});
+  std::latch all_running(workers);
+  FunctionTasks tasks([&] { all_running.arrive_and_wait(); });
+  scheduler.wait_until_idle();
+  scheduler.add_tasks(tasks, workers);
+  scheduler.wait_until_idle();
+  EXPECT_TRUE(all_running.try_wait());
+}
+
+TEST(Scheduler, WakesAnotherWorkerForTheTaskThatABusyOneAdds) {
+  Scheduler scheduler({.workers = 2, .worker_class = WorkerClass::normal});
+  std::latch both_running(2);
+  std::atomic<bool> is_first = true;
+  FunctionTasks tasks([&] {
+    if (is_first.exchange(false)) scheduler.add_tasks(tasks, 1, Scheduler::Caller::is_busy);
+    both_running.arrive_and_wait();
+  });
+  scheduler.wait_until_idle();
+  scheduler.add_tasks(tasks, 1);
+  scheduler.wait_until_idle();
+  EXPECT_TRUE(both_running.try_wait());
+}
+
+TEST(CombiningMutex, RunsEachSectionOnceThoughItsHoldersStall) {
+  constexpr int sections = 2'000;
+  CombiningMutex mutex;
+  int count = 0;
+  std::atomic<int> left = 0;
+  const auto add = [&] {
+    for (int section = 0; section < sections; ++section) {
+      bool is_left = false;
+      const auto leave = [&] {
+        is_left = true;
+        ++left;
+        return Job::from([&count] { ++count; });
+      };
+      if (!mutex.lock_or_leave(leave)) continue;
+      if (!is_left) ++count;
+      while (left == 0) std::this_thread::yield();
+      do {
+        mutex.run_what_is_left();
+        if (section % 100 == 0) std::this_thread::yield();
+        mutex.unlock();
+      } while (mutex.lock_if_jobs_are_left());
+    }
+  };
+  std::ignore = std::array{std::jthread(add), std::jthread(add), std::jthread(add)};
+  EXPECT_EQ(count, 3 * sections);
+}
+
+TEST(NextTasks, HoldOnlyALittleWorkAndNoLongTask) {
+  EXPECT_FALSE(NextTasks(4).has_room_for(150));
+  EXPECT_FALSE(NextTasks(24).has_room_for(1'000));
+  NextTasks next(24);
+  BlockIndex added = 0;
+  while (next.has_room_for(150)) next.add(added++, 150);
+  EXPECT_EQ(added, 24 * 96 / 150);
+  for (BlockIndex task = 0; task < 1'000; ++task) {
+    ASSERT_EQ(next.take(), task);
+    ASSERT_TRUE(next.has_room_for(150));
+    next.add(added++, 150);
+    ASSERT_FALSE(next.has_room_for(150));
+  }
 }
 
 TEST(Scheduler, PinnedWorkersCoverTheCoresEvenly) {

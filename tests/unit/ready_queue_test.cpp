@@ -10,6 +10,7 @@
 #include <thread>
 #include <vector>
 
+#include "landfall/job_line.hpp"
 #include "landfall/job_stack.hpp"
 #include "landfall/ordered_queue.hpp"
 #include "landfall/thread_pool.hpp"
@@ -74,6 +75,31 @@ TEST(JobStack, KeepsEachPushersOrderUnderContention) {
   }
   while (finished < logs.size() || !stack.empty()) stack.take().run_all();
   for (const auto& log : logs) EXPECT_EQ(log, numbers_below(jobs));
+}
+
+// Its ring is so small that takers which lose their cores are lapped.
+TEST(JobLine, NumbersEachJobOnceAndInOrder) {
+  struct Numbered final : Job {
+    void run() noexcept override {}
+    std::uint64_t number = 0;
+  };
+  std::vector<Numbered> jobs(200'000);
+  detail::JobLine line(1);
+  const auto take_all = [&] {
+    while (line.taken() < jobs.size()) {
+      const auto [job, number] = line.take();
+      job != nullptr ? void(static_cast<Numbered*>(job)->number += number)
+                     : std::this_thread::yield();
+    }
+  };
+  {
+    std::vector<std::jthread> takers(6);
+    for (std::jthread& taker : takers) taker = std::jthread(take_all);
+    for (Numbered& job : jobs) line.push(Batch(&job));
+  }
+  EXPECT_EQ(line.size(), 0U);
+  for (std::size_t index = 0; index < jobs.size(); ++index)
+    ASSERT_EQ(jobs[index].number, index + 1);
 }
 
 TEST(ThreadPool, OneWorkerRunsEverythingInOrderBeforeItIsDestroyed) {
