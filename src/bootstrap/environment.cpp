@@ -317,6 +317,12 @@ std::chrono::milliseconds peer_timeout_from_environment() {
   return timeout;
 }
 
+std::chrono::milliseconds join_timeout_from_environment() {
+  std::chrono::milliseconds timeout = Options{}.join_timeout;
+  read({"LANDFALL_JOIN_TIMEOUT"}, timeout);
+  return timeout;
+}
+
 /// Inside an allocation, another launcher's ranks inherit Slurm's variables from the batch script
 /// or from that launcher's daemons. They then say nothing about this process.
 bool is_under_another_launcher() {
@@ -354,7 +360,7 @@ Options read_environment(Options options, Place place) {
   read({"LANDFALL_INTERFACE"}, options.interface);
   read({"LANDFALL_CONGESTION_CONTROL"}, options.congestion_control);
   read({"LANDFALL_RACK"}, options.rack);
-  read({"LANDFALL_JOIN_TIMEOUT"}, options.join_timeout);
+  options.join_timeout = join_timeout_from_environment();
   options.peer_timeout = peer_timeout_from_environment();
   read({"LANDFALL_WARN_AFTER"}, options.warn_after);
   read_bytes("LANDFALL_EARLY_BUDGET", options.early_budget_bytes);

@@ -33,5 +33,6 @@ std::string launchers_variable(const char* name);
 
 /// For a launcher, whose other variables may be valid only on the ranks' hosts.
 std::chrono::milliseconds peer_timeout_from_environment();
+std::chrono::milliseconds join_timeout_from_environment();
 
 }  // namespace landfall::bootstrap

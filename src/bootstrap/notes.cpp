@@ -10,6 +10,7 @@
 #include <cstdlib>
 #include <tuple>
 
+#include "bootstrap/text.hpp"
 #include "os/descriptor.hpp"
 
 namespace landfall::bootstrap {
@@ -21,6 +22,7 @@ std::atomic<const char*> path = nullptr;
 std::atomic<std::uint64_t> own_life = 0;
 std::atomic<unsigned> own_sum = 0;
 std::atomic<pid_t> own_process = 0;
+std::atomic<std::int64_t> own_timeout_ms = 0;
 
 unsigned one_digit(unsigned sum) {
   const Notes notes{sum};
@@ -35,9 +37,9 @@ void write_notes() {
   // Another thread's write may be overtaken, so each goes on until it has written the latest sum.
   for (unsigned written = ~0U; written != own_sum;) {
     written = own_sum;
-    std::array<char, 32> text{};
-    const auto filled = fmt::format_to_n(text.data(), text.size(), "{}{:016x}\n{:<10}\n",
-                                         one_digit(written), own_life.load(), own_process.load());
+    std::array<char, 64> text{};
+    const auto filled = fmt::format_to_n(text.data(), text.size(), "{}{:016x}\n{:<10}\n{:<20}\n",
+                                         one_digit(written), own_life.load(), own_process.load(), own_timeout_ms.load());
     std::ignore = ::pwrite(file.get(), text.data(), filled.size, 0);
   }
 }
@@ -48,16 +50,21 @@ Notes Notes::parse(std::string_view text) {
   Notes notes;
   if (text.empty()) return notes;
   std::from_chars(text.begin(), text.begin() + 1, notes.sum);
-  const char* const end = std::from_chars(text.begin() + 1, text.end(), notes.life, 16).ptr;
-  if (end != text.end()) std::from_chars(end + 1, text.end(), notes.process);
+  const std::vector<std::string_view> lines = split(text.substr(1), '\n');
+  std::from_chars(lines[0].begin(), lines[0].end(), notes.life, 16);
+  if (lines.size() < 3) return notes;
+  notes.process = parse_number<int>(trim(lines[1])).value_or(0);
+  notes.peer_timeout =
+      std::chrono::milliseconds(parse_number<std::int64_t>(trim(lines[2])).value_or(0));
   return notes;
 }
 
-void begin_notes(std::uint64_t life, bool is_alone) {
+void begin_notes(std::uint64_t life, std::chrono::milliseconds peer_timeout, bool is_alone) {
   if (is_alone) return;  // It may be a tool that a rank runs, which does not speak for that rank.
   path = std::getenv(notes_variable);  // NOLINT(concurrency-mt-unsafe): we never set one
   own_life = life;
   own_process = ::getpid();
+  own_timeout_ms = peer_timeout.count();
   own_sum = 0;
   leave_note(Note::joined);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <string_view>
 
@@ -11,7 +12,7 @@ namespace landfall::bootstrap {
 inline constexpr const char* notes_variable = "LANDFALL_NOTES";
 
 /// The file has one digit, the sum of these, and then the process's life in hexadecimal. Its
-/// second line is the process id. Shell scripts read both.
+/// second line is the process id, and its third the `peer_timeout` in milliseconds.
 enum class Note : std::uint8_t {
   joined = 1,       ///< A job of several ranks.
   lost_a_peer = 2,  ///< An operation has failed because of another rank.
@@ -23,13 +24,14 @@ struct Notes {
   unsigned sum = 0;
   std::uint64_t life = 0;
   int process = 0;
+  std::chrono::milliseconds peer_timeout{};
 
   static Notes parse(std::string_view text);
   [[nodiscard]] bool has(Note note) const { return (sum & static_cast<unsigned>(note)) != 0; }
 };
 
 /// Replaces the notes of any earlier program of the rank's script.
-void begin_notes(std::uint64_t life, bool is_alone);
+void begin_notes(std::uint64_t life, std::chrono::milliseconds peer_timeout, bool is_alone);
 void leave_note(Note note);
 
 }  // namespace landfall::bootstrap

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "cli/commands.hpp"
-#include "launch/output_relay.hpp"
+#include "launch/printing.hpp"
 #include "launch/task_records.hpp"
 
 namespace landfall::cli {

@@ -12,7 +12,6 @@
 #include "launch/path_options.hpp"
 #include "launch/remote_job.hpp"
 #include "launch/time_slice.hpp"
-#include "launch/trunk.hpp"
 
 namespace landfall::cli {
 namespace {
@@ -27,70 +26,86 @@ struct RunArguments {
   std::string job_dir;
   std::string stage;
   bool restart = false;
-  launch::Recovery recovery{.restarts = 10};
+  std::optional<unsigned> max_restarts;
+  launch::Recovery recovery;
   std::optional<std::string> hosts_file;
   std::optional<std::string> remote_start;
   std::uint16_t keeper_port = 0;
   std::optional<bool> agents;
-  unsigned fan_out = 0;
+  std::optional<unsigned> fan_out;
+  std::string host;
+  std::string link_format;
 };
 
-int run(const RunArguments& arguments) {
+constexpr unsigned usual_restarts = 10;
+
+/// A local job needs only its recovery and its variables.
+launch::RemoteJobSpec spec_of(const RunArguments& arguments) {
   if (!launch::variable("LANDFALL_SPARES").empty())
     throw std::invalid_argument("LANDFALL_SPARES is for other launchers: use --spare-hosts");
-  launch::Recovery recovery = arguments.recovery;
-  if (!arguments.restart) recovery.restarts = 0;
-  launch::Environment environment;
-  if (recovery.is_on()) environment["LANDFALL_RECOVERS"] = "1";
-  if (!arguments.stage.empty()) environment["LANDFALL_STAGE"] = arguments.stage;
+  launch::RemoteJobSpec spec{.hosts_file = arguments.hosts_file.value_or(""),
+                             .ranks = arguments.ranks,
+                             .command = arguments.program,
+                             .keeper_port = arguments.keeper_port,
+                             .job_dir = arguments.job_dir,
+                             .recovery = arguments.recovery,
+                             .scales_restarts = arguments.restart && !arguments.max_restarts};
+  if (arguments.restart) spec.recovery.restarts = arguments.max_restarts.value_or(usual_restarts);
+  const bool recovers = spec.recovery.is_on();
+  if (recovers) spec.environment["LANDFALL_RECOVERS"] = "1";
+  if (!arguments.stage.empty()) spec.environment["LANDFALL_STAGE"] = arguments.stage;
   const std::string stage =
       arguments.stage.empty() ? launch::variable("LANDFALL_STAGE") : arguments.stage;
-  environment[bootstrap::shared_stage_variable] = recovery.is_on() ? "" : stage;
-  if (arguments.hosts_file) {
-    const launch::Command remote_start =
-        arguments.remote_start
-            ? launch::Command(absl::StrSplit(*arguments.remote_start, ' ', absl::SkipEmpty()))
-            : launch::default_remote_start();
-    if (remote_start.empty()) throw CLI::ValidationError("--remote-start", "names no command");
-    // Another command may do something for each rank, such as making its container.
-    const bool uses_agents = arguments.agents.value_or(
-        arguments.fan_out > 0 || std::filesystem::path(remote_start.front()).filename() == "ssh");
-    return launch::run_remote_job({.hosts_file = *arguments.hosts_file,
-                                   .ranks = arguments.ranks,
-                                   .command = arguments.program,
-                                   .remote_start = remote_start,
-                                   .keeper_port = arguments.keeper_port,
-                                   .environment = environment,
-                                   .job_dir = arguments.job_dir,
-                                   .agent = uses_agents ? launch::this_program() : "",
-                                   .fan_out = arguments.fan_out},
-                                  recovery);
-  }
+  spec.environment[bootstrap::shared_stage_variable] = recovers ? "" : stage;
+  return spec;
+}
+
+launch::Reach reach_of(const RunArguments& arguments) {
+  const launch::Command remote_start =
+      arguments.remote_start
+          ? launch::Command(absl::StrSplit(*arguments.remote_start, ' ', absl::SkipEmpty()))
+          : launch::default_remote_start();
+  if (remote_start.empty()) throw CLI::ValidationError("--remote-start", "names no command");
+  // Another command may do something for each rank, such as making its container.
+  const bool is_ssh = std::filesystem::path(remote_start.front()).filename() == "ssh";
+  return {remote_start, arguments.agents.value_or(arguments.fan_out || is_ssh), arguments.fan_out};
+}
+
+int run(const RunArguments& arguments) {
+  const launch::RemoteJobSpec spec = spec_of(arguments);
+  if (arguments.hosts_file) return launch::run_remote_job(spec, reach_of(arguments));
   if (arguments.ranks == 0) throw CLI::RequiredError("-n");
-  recovery.check(arguments.ranks);
+  spec.recovery.check(arguments.ranks);
   launch::LocalJob job({
       .ranks = arguments.ranks,
-      .environment = environment,
+      .environment = spec.environment,
       .link_bits_per_second = arguments.link ? launch::parse_link_rate(*arguments.link) : 0,
       .paths = arguments.paths,
       .cores_per_rank = arguments.cores,
       .job_dir = arguments.job_dir,
   });
   if (!arguments.short_slice) launch::ignore_slice_requests();
-  return job.run(arguments.program, recovery);
+  return job.run(arguments.program, spec.recovery);
 }
 
-void add_options(CLI::App& command, RunArguments& arguments) {
+int be_an_agent(const RunArguments& arguments) {
+  if (!arguments.link_format.empty()) {
+    if (arguments.link_format != launch::link_format)
+      throw std::runtime_error("this host has another release of Landfall than the launcher");
+    launch::serve_launcher();
+    return EXIT_SUCCESS;
+  }
+  if (!arguments.hosts_file) throw CLI::RequiredError("--hosts");
+  if (arguments.program.empty()) throw CLI::RequiredError("program");
+  return launch::run_as_listed_agent(spec_of(arguments), arguments.host);
+}
+
+/// Those that say what the job is. Returns `--hosts`.
+CLI::Option* add_job_options(CLI::App& command, RunArguments& arguments) {
   command
       .add_option("-n,--ranks", arguments.ranks,
                   "The number of ranks (default with --hosts: one for each slot)")
       ->check(CLI::Range(Rank{1}, max_ranks));
-  auto* link =
-      command.add_option("--link", arguments.link, "A shaped link for each rank, such as 10gbit")
-          ->type_name("RATE");
-  auto* cores =
-      command.add_option("--cores", arguments.cores, "Cores that each rank has to itself")
-          ->check(CLI::Range(1U, 1024U));
   command
       .add_option("--job-dir", arguments.job_dir,
                   "The folder by which status, top, trace, retire and abort find the job")
@@ -100,20 +115,37 @@ void add_options(CLI::App& command, RunArguments& arguments) {
                   "Any name. It is needed if a wrapper, such as perf, starts the program")
       ->type_name("NAME");
   auto* restart =
-      command.add_flag("--restart", arguments.restart, "Replace a rank that fails or hangs");
+      command.add_flag("--restart", arguments.restart, "Replace a rank that fails or stays stopped");
   command
-      .add_option("--max-restarts", arguments.recovery.restarts,
-                  "The most restarts in the whole job")
-      ->capture_default_str()
+      .add_option("--max-restarts", arguments.max_restarts,
+                  "The most restarts in an hour (default: 10, or one for every ten ranks on hosts)")
       ->needs(restart);
   command
       .add_option("--min-ranks", arguments.recovery.min_ranks,
                   "Go on without ranks that fail, down to this many")
       ->check(CLI::Range(Rank{1}, max_ranks));
-  auto* hosts =
-      command.add_option("--hosts", arguments.hosts_file, "Start the ranks on these hosts")
-          ->type_name("FILE")
-          ->excludes(link, cores);
+  auto* hosts = command.add_option("--hosts", arguments.hosts_file, "Run the ranks on these hosts")
+                    ->type_name("FILE");
+  command
+      .add_option("--spare-hosts", arguments.recovery.spare_hosts,
+                  "Keep this many of the last hosts free, to replace lost ones")
+      ->needs(hosts);
+  command
+      .add_option("--keeper-port", arguments.keeper_port,
+                  "The port on which ranks call their keeper. Agents call at the next")
+      ->check(CLI::Range(0, 65'534))
+      ->needs(hosts);
+  return hosts;
+}
+
+void add_launch_options(CLI::App& command, CLI::Option* hosts, RunArguments& arguments) {
+  auto* link =
+      command.add_option("--link", arguments.link, "A shaped link for each rank, such as 10gbit")
+          ->type_name("RATE");
+  auto* cores =
+      command.add_option("--cores", arguments.cores, "Cores that each rank has to itself")
+          ->check(CLI::Range(1U, 1024U));
+  hosts->excludes(link, cores);
   for (CLI::Option* option : launch::add_path_options(command, arguments.paths)) {
     hosts->excludes(option);
   }
@@ -121,17 +153,9 @@ void add_options(CLI::App& command, RunArguments& arguments) {
   command.add_option("--remote-start", arguments.remote_start, "A command that works as ssh does")
       ->type_name("CMD")
       ->needs(hosts);
-  command
-      .add_option("--spare-hosts", arguments.recovery.spare_hosts,
-                  "Keep this many of the last hosts free, to replace lost ones")
-      ->needs(hosts);
-  command
-      .add_option("--keeper-port", arguments.keeper_port,
-                  "The port on which ranks call this launcher (default: any)")
-      ->needs(hosts);
   auto* agents = command
                      .add_option("--agents", arguments.agents,
-                                 "One connection for all of a host's ranks (default: yes with ssh)")
+                                 "One agent for all of a host's ranks (default: yes with ssh)")
                      ->needs(hosts);
   command
       .add_option("--fan-out", arguments.fan_out,
@@ -141,26 +165,37 @@ void add_options(CLI::App& command, RunArguments& arguments) {
       ->excludes(agents);
 }
 
+/// The command's last words, after which `work` runs.
+CLI::Option* add_program(CLI::App& command, std::span<char*> words,
+                         const std::shared_ptr<RunArguments>& arguments,
+                         int (*work)(const RunArguments&)) {
+  CLI::Option* program =
+      command.add_option("program", arguments->program, "The program and its arguments");
+  command.positionals_at_end();
+  command.callback([=, &command] {
+    // CLI11 would split an argument such as "[a,b]", so take the words as they were typed.
+    const auto typed = words.last(std::ranges::count(command.parse_order(), program));
+    arguments->program.assign(typed.begin(), typed.end());
+    exit_with(work(*arguments));
+  });
+  return program;
+}
+
 }  // namespace
 
 void add_run_command(CLI::App& app, std::span<char*> words) {
-  auto arguments = std::make_shared<RunArguments>();
-  CLI::App* command = app.add_subcommand("run", "Start a program as the ranks of a job");
-  add_options(*command, *arguments);
-  const CLI::Option* program =
-      command->add_option("program", arguments->program, "The program and its arguments")
-          ->required();
-  command->positionals_at_end();
-  command->callback([=] {
-    // CLI11 would split an argument such as "[a,b]", so take the words as they were typed.
-    const auto typed = words.last(std::ranges::count(command->parse_order(), program));
-    arguments->program.assign(typed.begin(), typed.end());
-    exit_with(run(*arguments));
-  });
+  const auto arguments = std::make_shared<RunArguments>();
+  CLI::App& command = *app.add_subcommand("run", "Start a program as the ranks of a job");
+  add_launch_options(command, add_job_options(command, *arguments), *arguments);
+  add_program(command, words, arguments, run)->required();
 
-  CLI::App* agent = app.add_subcommand("agent", "What `landfall run` starts on a host")->group("");
-  agent->add_option("format")->required()->check(CLI::IsMember({launch::Trunk::format}));
-  agent->callback(launch::serve_as_agent);
+  CLI::App& agent =
+      *app.add_subcommand("agent", "Run this host's ranks of a job. Start it alike on every host");
+  add_job_options(agent, *arguments);
+  agent.add_option("--host", arguments->host, "This host's name in the file (default: found)")
+      ->type_name("NAME");
+  agent.add_option("--link", arguments->link_format)->group("");
+  add_program(agent, words, arguments, be_an_agent);
 }
 
 }  // namespace landfall::cli

@@ -1,82 +1,271 @@
 #include "launch/agent.hpp"
 
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
 #include <csignal>
-#include <memory>
+#include <list>
+#include <thread>
 
-#include "launch/process.hpp"
-#include "launch/system.hpp"
-#include "launch/trunk.hpp"
+#include "bootstrap/directory/resolver.hpp"
+#include "bootstrap/environment.hpp"
+#include "bootstrap/rpc/interfaces.hpp"
+#include "bootstrap/rpc/rpc_loop.hpp"
+#include "bootstrap/secret.hpp"
+#include "launch/host_ranks.hpp"
+#include "launch/remote_start.hpp"
+#include "launch/signal_queue.hpp"
 
 namespace landfall::launch {
 namespace {
 
-/// As a shell reports a command that it cannot run.
-constexpr int cannot_start = 127;
+using namespace std::chrono_literals;
+using Kind = Message::Kind;
 
-struct Child {
-  std::unique_ptr<Process> process{};
-  os::Descriptor end_signal{};  ///< Empty once it has ended.
-  int exit_code = cannot_start;
+constexpr auto tick = 250ms;
+/// TCP makes its first two attempts to connect within this time.
+constexpr auto time_for_a_call = 2s;
+constexpr auto pause_between_calls = 250ms;
+/// One that cannot call the supervisor by then is started again, with a carrier of its own.
+constexpr auto time_to_call_from_a_tree = 10s;
+/// By then an agent that has gone from its place is no longer heard there.
+constexpr auto time_to_take_a_place = 2 * longest_lull;
+
+/// An earlier agent of this place may be here still, stopped or unaware of its loss, and its ranks
+/// would hold their ports. The socket's name is in no folder, and goes with its process.
+os::Descriptor succeed_earlier_agent(const AgentSetup& setup) {
+  sockaddr_un address{.sun_family = AF_UNIX, .sun_path = {}};
+  fmt::format_to(&address.sun_path[1], "landfall-agent-{:016x}-{}", setup.launch, setup.place);
+  const auto* const name = reinterpret_cast<const sockaddr*>(&address);
+  for (const auto end = Clock::now() + 1s; Clock::now() < end; std::this_thread::sleep_for(50ms)) {
+    os::Descriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    if (::bind(socket.get(), name, sizeof address) == 0 && ::listen(socket.get(), 1) == 0)
+      return socket;
+    ucred earlier{};
+    socklen_t length = sizeof earlier;
+    if (::connect(socket.get(), name, sizeof address) == 0 &&
+        ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &earlier, &length) == 0 &&
+        earlier.pid > 0 && earlier.uid == ::geteuid()) {
+      ::kill(earlier.pid, SIGKILL);
+    }
+  }
+  return {};
+}
+
+class Agent {
+ public:
+  /// `carrier` is null unless it leads to the supervisor.
+  Agent(AgentSetup setup, std::shared_ptr<Carrier> carrier)
+      : setup_(std::move(setup)),
+        is_launchers_(setup_.launch != 0),
+        hello_{.life = bootstrap::random_value<std::uint64_t>() | 1,
+               .launch = setup_.launch,
+               .hosts = setup_.hash_of_layout(),
+               .place = setup_.place,
+               .attempt = setup_.attempt} {
+    poller_.add(signals_.signal());
+    if (carrier) greet(std::move(carrier));
+  }
+  Agent(const Agent&) = delete;
+  Agent& operator=(const Agent&) = delete;
+  /// The agents that it has started have their own links to the supervisor.
+  ~Agent() {
+    for (Errand& errand : errands_) errand.start.process().let_go();
+  }
+
+  int run() {
+    while (!is_done()) {
+      rpc_.wait(Clock::now() + tick, poller_.signal());
+      while (!poller_.take().empty()) continue;
+      for (const int number : signals_.take(Clock::now())) handle_signal(number);
+      // It counts only time in which it runs, so that a pause of its whole host ends nothing.
+      silence_ += std::min<Clock::duration>(Clock::now() - looked_at_, pulse_period);
+      looked_at_ = Clock::now();
+      if (const std::shared_ptr<Carrier> carrier = link_.carrier())
+        if (carrier->work(std::bind_front(&Agent::take, this)) > 0) silence_ = {};
+      ranks_.look_after();
+      errands_.remove_if(std::bind_front(&Agent::has_ended, this));
+      if (link_.owes_a_confirmation() || Clock::now() >= next_pulse_) {
+        link_.send_pulse();
+        next_pulse_ = Clock::now() + pulse_period;
+      }
+      if (!status_) keep_in_touch();
+    }
+    return status_.value_or(128 + leaves_for_);
+  }
+
+ private:
+  struct Errand {
+    Errand(const AgentSetup& setup, const Poller& poller)
+        : place(setup.place), attempt(setup.attempt), start(setup, poller, 0, /*registry=*/-1) {}
+
+    std::uint32_t place;
+    std::uint32_t attempt;
+    RemoteStart start;
+  };
+
+  [[nodiscard]] bool is_done() const {
+    if (status_) return link_.is_all_confirmed() || !link_.is_open() || silence_ > longest_lull;
+    return leaves_for_ != 0 && ranks_.is_empty() && (link_.is_all_confirmed() || !is_welcome());
+  }
+
+  [[nodiscard]] bool is_welcome() const { return hello_.was_welcomed != 0; }
+
+  void greet(std::shared_ptr<Carrier> carrier) {
+    ++hello_.carriers;
+    Message hello{.kind = Kind::hello};
+    wire::append(hello.text, wire::bytes_of(hello_));
+    carrier->watch(poller_);
+    carrier->send(hello);
+    link_.attach(std::move(carrier));
+    next_call_ = Clock::now() + longest_lull;
+  }
+
+  void take(const Message& message) {
+    if (link_.accept(message)) return obey(message);
+    if (message.kind == Kind::refusal) throw std::runtime_error(message.text);
+    if (message.kind == Kind::busy) {
+      if (Clock::now() - began_at_ > time_to_take_a_place) throw std::runtime_error(message.text);
+      link_.attach(nullptr);
+      next_call_ = Clock::now() + pause_between_calls;
+    }
+    if (message.kind != Kind::welcome) return;
+    next_call_ = {};
+    if (std::exchange(hello_.was_welcomed, 1) != 0) return;
+    hello_.launch = setup_.launch = message.number;
+    mark_ = succeed_earlier_agent(setup_);
+  }
+
+  void obey(const Message& order) {
+    if (order.kind == Kind::over) {
+      ranks_.end_all();
+      status_ = static_cast<int>(order.number);
+    } else if (order.kind == Kind::start_agent) {
+      start_agent(order.rank, order.process);
+    } else {
+      ranks_.obey(order);
+    }
+  }
+
+  void start_agent(std::uint32_t place, std::uint32_t attempt) try {
+    AgentSetup setup = setup_;
+    setup.place = place;
+    setup.attempt = attempt;
+    setup.is_direct = false;
+    errands_.emplace_back(setup, poller_);
+  } catch (const std::system_error&) {
+    link_.send({Kind::unreached, place, attempt});
+  }
+
+  /// What the command prints is dropped. If it has failed, the launcher's own attempt says why.
+  bool has_ended(Errand& errand) {
+    errand.start.work({[](const Message&) {}});
+    if (!errand.start.process().wait_for({})) return false;
+    link_.send({Kind::unreached, errand.place, errand.attempt});
+    return true;
+  }
+
+  void handle_signal(int number) {
+    // A hang-up of the launcher's ssh ends only that carrier.
+    if (number == SIGCHLD || number == SIGTSTP || (number == SIGHUP && is_launchers_)) return;
+    if (number == SIGUSR1 || number == SIGUSR2) return ranks_.signal(number);
+    if (std::exchange(leaves_for_, number) != 0) return ranks_.end_all();
+    link_.send({Kind::leaving});
+    ranks_.refuse_more(number);
+    ranks_.signal(number);
+    ranks_.signal(SIGCONT);
+  }
+
+  /// After an outage, TCP may take as long again to send anything on an old connection.
+  void keep_in_touch() {
+    if (silence_ > patience()) give_up("does not answer");
+    const bool is_heard = link_.is_open() && silence_ < longest_lull;
+    if (is_heard || rpc_.has_calls() || Clock::now() < next_call_) return;
+    bootstrap::Endpoints endpoints;
+    for (const std::string& host : setup_.supervisor) {
+      const bootstrap::Listing listing = resolver_.look_up(host);
+      if (!listing.problem.empty()) problem_ = listing.problem;
+      for (const wire::Endpoint& at : listing.endpoints)
+        endpoints.push_back({at.address, setup_.port});
+    }
+    if (endpoints.empty()) return;
+    rpc_.call(interfaces_.foreign_first(endpoints), {{.purpose = wire::Purpose::log}},
+              time_for_a_call,
+              [this, was_closed = link_.carrier() && !link_.is_open()](
+                  bootstrap::Outcome& outcome) { end_call(outcome, was_closed); });
+  }
+
+  void end_call(bootstrap::Outcome& outcome, bool was_closed) {
+    if (outcome.socket) {
+      has_called_ = true;
+      return greet(std::make_shared<Carrier>(std::move(*outcome.socket)));
+    }
+    next_call_ = Clock::now() + pause_between_calls;
+    problem_ = outcome.problem;
+    const bool is_foreign = outcome.result == bootstrap::Result::foreign;
+    if (is_foreign && !is_welcome() && !link_.is_open() && silence_ > longest_lull)
+      give_up("does not take this agent");
+    // A refusal alone may be a firewall's. And some launchers cannot be called at all.
+    if (was_closed && (is_foreign || !outcome.refusals.empty() || !has_called_))
+      give_up("has gone");
+  }
+
+  [[nodiscard]] Clock::duration patience() const {
+    if (is_welcome() || setup_.is_direct) return std::chrono::seconds(setup_.patience);
+    if (is_launchers_) return time_to_call_from_a_tree;
+    return bootstrap::join_timeout_from_environment();
+  }
+
+  [[noreturn]] void give_up(const char* reason) const {
+    throw std::runtime_error(fmt::format("the job's supervisor {}, so this agent ends{} ({})",
+                                         reason, ranks_.is_empty() ? "" : " its ranks", problem_));
+  }
+
+  SignalQueue signals_{{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2}};
+  AgentSetup setup_;
+  bool is_launchers_;
+  Hello hello_;
+  Poller poller_;
+  bootstrap::RpcLoop rpc_{setup_.key()};
+  bootstrap::Resolver resolver_;
+  bootstrap::Interfaces interfaces_;
+  Link link_;
+  os::Descriptor mark_;
+  HostRanks ranks_{setup_, link_, poller_};  // They go before the link, whose end says so.
+  std::list<Errand> errands_;
+
+  Clock::time_point began_at_ = Clock::now();
+  Clock::time_point looked_at_ = began_at_;
+  Clock::time_point next_pulse_{};
+  Clock::time_point next_call_{};
+  Clock::duration silence_{};
+  bool has_called_ = false;
+  std::string problem_ = "no call has ended";
+  int leaves_for_ = 0;  ///< The signal that has told it to.
+  std::optional<int> status_;
 };
 
-/// If that fails, the command's standard error has the cause.
-Child start(Trunk& trunk, const Trunk::Message& order) {
-  Pipe errors;
-  try {
-    errors = Pipe::open();
-    trunk.add_source(order.command, STDERR_FILENO, std::move(errors.reading));
-    Pipe input = Pipe::open();
-    Pipe output = Pipe::open();
-    trunk.add_sink(order.command, STDIN_FILENO, std::move(input.writing));
-    trunk.add_source(order.command, STDOUT_FILENO, std::move(output.reading));
-    auto process = std::make_unique<Process>(
-        ProcessSpec{.command = absl::StrSplit(order.text, '\0'),
-                    .input = input.reading.get(),
-                    .open_outputs = {output.writing.get(), errors.writing.get()}});
-    os::Descriptor end_signal = process->end_signal();
-    return {std::move(process), std::move(end_signal)};
-  } catch (const std::system_error& error) {
-    ::dprintf(errors.writing.get(), "landfall: %s\n", error.what());
-    trunk.drain(order.command);
-    return {};
-  }
+os::Descriptor copy_of(int stream) {
+  return os::Descriptor(checked(::fcntl(stream, F_DUPFD_CLOEXEC, 0), "use a standard stream"));
 }
 
 }  // namespace
 
-void serve_as_agent() {
+int serve_as_agent(AgentSetup setup) {
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
-  Trunk trunk(os::Descriptor(STDIN_FILENO), os::Descriptor(STDOUT_FILENO), /*is_agent=*/true);
-  std::map<std::uint32_t, Child> children;
-  while (!trunk.has_ended()) {
-    Readiness readiness;
-    trunk.add_interests(readiness);
-    for (const auto& [command, child] : children) readiness.add(child.end_signal, POLLIN);
-    readiness.wait();
+  return Agent(std::move(setup), nullptr).run();
+}
 
-    trunk.work(readiness, [&](const Trunk::Message& order) {
-      trunk.remove(order.command);
-      children.erase(order.command);
-      if (order.kind == Trunk::Kind::start) children.emplace(order.command, start(trunk, order));
-    });
-    for (auto next = children.begin(); next != children.end();) {
-      auto& [command, child] = *next;
-      if (readiness.has(child.end_signal) && child.process->own_exit()) {
-        child = {.exit_code = child.process->wait().code};
-        trunk.drain(command);
-      }
-      const bool is_over = !child.process && !trunk.has_sources(command);
-      if (is_over) {
-        trunk.send({Trunk::Kind::exit, command, std::to_string(child.exit_code)});
-        trunk.remove(command);
-      }
-      next = is_over ? children.erase(next) : std::next(next);
-    }
-  }
+void serve_launcher() {
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_descriptor_limit();
+  const auto carrier = std::make_shared<Carrier>(copy_of(STDIN_FILENO), copy_of(STDOUT_FILENO));
+  const AgentSetup setup = receive_setup(*carrier);
+  checked(::chdir(setup.folder.c_str()), ("enter the working folder " + setup.folder).c_str());
+  Agent(setup, setup.is_direct ? carrier : nullptr).run();
 }
 
 }  // namespace landfall::launch

@@ -1,9 +1,16 @@
 #pragma once
 
+#include "launch/agent_setup.hpp"
+
+// An agent is the parent of a host's ranks. It starts, signals and kills them as the job's
+// supervisor says, and reports their output and their ends. If it loses the supervisor, it ends
+// them.
 namespace landfall::launch {
 
-/// The work of `landfall agent`. It runs the commands that a `Trunk` on its standard input and
-/// output asks for, as sshd would, and kills them when that ends. It knows nothing of ranks.
-void serve_as_agent();
+/// For one that the user has started. Returns the job's exit status, and throws if it must leave
+/// the job early.
+int serve_as_agent(AgentSetup setup);
+/// For one that a launcher has started, which gets its setup on its standard input.
+void serve_launcher();
 
 }  // namespace landfall::launch

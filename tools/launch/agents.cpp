@@ -1,194 +1,284 @@
 #include "launch/agents.hpp"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_join.h>
-#include <fcntl.h>
-#include <sys/eventfd.h>
+#include <fmt/format.h>
 
 #include <csignal>
 
-#include "launch/system.hpp"
+#include "bootstrap/environment.hpp"
+#include "bootstrap/rpc/interfaces.hpp"
+#include "bootstrap/rpc/listener.hpp"
+#include "bootstrap/rpc/rpc_loop.hpp"
+#include "bootstrap/text.hpp"
+#include "launch/signal_queue.hpp"
 
 namespace landfall::launch {
 namespace {
 
-os::Descriptor owned(int file) {
-  return os::Descriptor(checked(file, "reach a rank through its host's agent (see ulimit -n)"));
-}
+using namespace std::chrono_literals;
+using Kind = Message::Kind;
 
-os::Descriptor copy_of(int file) { return owned(::fcntl(file, F_DUPFD_CLOEXEC, 0)); }
+constexpr auto tick = 50ms;
+/// An agent that lives finds its carrier dead within a lull, and then calls.
+constexpr auto time_to_call_again = longest_lull + 1500ms;
+constexpr auto time_for_a_hello = 10s;
+constexpr auto time_to_exit = 10s;
 
-os::Descriptor writing_to(const std::filesystem::path& pipe) {
-  return owned(::open(pipe.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
-}
+Message refusal(std::string why) { return {.kind = Kind::refusal, .text = std::move(why)}; }
 
 }  // namespace
 
-class Agents::Handle final : public DistantProcess {
- public:
-  Handle(Agents& agents, std::shared_ptr<Errand> errand)
-      : agents_(agents), errand_(std::move(errand)) {}
-
-  std::optional<Exit> exit() override {
-    const std::scoped_lock lock(agents_.mutex_);
-    return errand_->exit;
+Agents::Agents(Plan plan, Handlers handlers)
+    : plan_(std::move(plan)),
+      handlers_(std::move(handlers)),
+      seats_(plan_.places),
+      time_to_come_(plan_.setup.logins.size() < plan_.places
+                        ? bootstrap::join_timeout_from_environment()
+                        : 0s) {
+  AgentSetup& setup = plan_.setup;
+  const bootstrap::Interfaces interfaces;
+  const bootstrap::Address any = bootstrap::wildcard_address(interfaces.has_ipv6());
+  listener_ = setup.port == 0 ? bootstrap::listen_in_range(any, 0, 0, 0)
+                              : bootstrap::try_listen({any, setup.port});
+  if (!listener_) {
+    throw std::runtime_error(fmt::format(
+        "port {}, on which the job's agents are to call, is in use, as by another job", setup.port));
   }
-
-  /// No more of its output is written once this returns.
-  void kill() override {
-    const std::scoped_lock lock(agents_.mutex_);
-    if (errand_->exit) return;
-    errand_->exit = Exit{128 + SIGKILL, SIGKILL};
-    for (Connection& connection : agents_.connections_) connection.trunk.remove(errand_->number);
-    ::eventfd_write(agents_.bell_.get(), 1);
+  setup.port = bootstrap::local_endpoint(listener_).port;
+  setup.supervisor.clear();
+  for (const bootstrap::Address& address : interfaces.candidates()) {
+    const std::string text = to_string(wire::Endpoint{address, setup.port});
+    setup.supervisor.emplace_back(bootstrap::trim(text.substr(0, text.rfind(':')), "[]"));
   }
+}
 
- private:
-  Agents& agents_;
-  std::shared_ptr<Errand> errand_;
-};
-
-Agents::Agents(Plan plan)
-    : plan_(std::move(plan)), bell_(owned(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))) {
-  for (std::size_t i = 0; i < plan_.hosts.size(); ++i) {
-    const std::size_t family = plan_.fan_out == 0 ? 0 : i / plan_.fan_out;
-    hosts_[plan_.hosts[i]].parent = family == 0 ? "" : plan_.hosts[family - 1];
-  }
-  Pipe down = Pipe::open();
-  Pipe up = Pipe::open();
-  // It needs no guardian, since its input ends with this process.
-  root_.emplace(ProcessSpec{.command = {plan_.program, "agent", Trunk::format},
-                            .input = down.reading.get(),
-                            .open_outputs = {up.writing.get(), -1}});
-  connections_.push_back({{std::move(up.reading), std::move(down.writing), /*is_agent=*/false}});
+void Agents::begin(const Environment& variables) {
+  for (const auto& [name, value] : variables) plan_.setup.variables[name] = value;
   thread_ = std::jthread(std::bind_front(&Agents::serve, this));
 }
 
-Agents::~Agents() {
-  thread_.request_stop();
-  ::eventfd_write(bell_.get(), 1);
-  thread_.join();
-  connections_.clear();
-  if (root_) root_->wait_until_stopped();
-}
-
-std::unique_ptr<Process> Agents::start(const ProcessSpec& spec) {
-  const std::string& host = spec.command.at(plan_.remote_start.size());
-  const std::scoped_lock lock(mutex_);
-  if (!hosts_.contains(host)) return std::make_unique<Process>(spec);
-  const auto errand = std::make_shared<Errand>(Errand{
-      spec.command, {copy_of(spec.input), writing_to(spec.output), writing_to(spec.errors)}});
-  hosts_[host].errors = spec.errors;
-  connection_for(host).errands.push_back(errand);
-  ::eventfd_write(bell_.get(), 1);
-  return std::make_unique<Process>(std::make_unique<Handle>(*this, errand));
-}
-
-void Agents::disconnect(const std::string& host, std::chrono::seconds silence) {
-  const std::scoped_lock lock(mutex_);
-  Connection* const connection = hosts_.contains(host) ? hosts_[host].connection : nullptr;
-  if (connection == nullptr ||
-      std::chrono::steady_clock::now() - connection->trunk.heard_at() < silence)
-    return;
-  hosts_[host].connection = nullptr;
-  connection->trunk.end();
-  connection->carrier->exit = Exit{no_connection};
-  ::eventfd_write(bell_.get(), 1);
-}
-
-Agents::Connection& Agents::connection_for(const std::string& name) {
-  if (hosts_[name].lacks_agent) return connections_.front();
-  Host& host = hosts_[name];
-  if (host.connection != nullptr) return *host.connection;
-  // Only the first attempt goes through the parent, which may be lost by the time of a later one.
-  Connection* const parent =
-      host.parent.empty() ? nullptr : hosts_[std::exchange(host.parent, {})].connection;
-  Pipe down = Pipe::open();
-  Pipe up = Pipe::open();
-  // If the parent fails, the attempt from here says why.
-  const auto carrier =
-      std::make_shared<Errand>(Errand{wrapped(plan_.remote_start, {name, plan_.agent_line}),
-                                      {std::move(down.reading), std::move(up.writing),
-                                       writing_to(parent == nullptr ? host.errors : "/dev/null")},
-                                      /*reaches_an_agent=*/true});
-  (parent == nullptr ? connections_.front() : *parent).errands.push_back(carrier);
-  connections_.push_back({{std::move(up.reading), std::move(down.writing), /*is_agent=*/false},
-                          carrier,
-                          name,
-                          parent == nullptr});
-  return *(host.connection = &connections_.back());
-}
-
 void Agents::serve(const std::stop_token& stop) {
-  sigset_t all;
-  ::sigfillset(&all);
-  ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
-  std::unique_lock lock(mutex_);
-  while (!stop.stop_requested()) {
-    Readiness readiness;
-    readiness.add(bell_, POLLIN);
-    for (const Connection& connection : connections_) connection.trunk.add_interests(readiness);
-    lock.unlock();
-    readiness.wait();
-    lock.lock();
-    eventfd_t rings = 0;
-    ::eventfd_read(bell_.get(), &rings);
-    for (auto next = connections_.begin(); next != connections_.end();)
-      next = look_after(*next, readiness) ? std::next(next) : connections_.erase(next);
+  bootstrap::RpcLoop rpc(setup().key());
+  rpc.serve(
+      listener_, [](const wire::Greeting& call) { return wire::Letter{{.purpose = call.purpose}}; },
+      [this](bootstrap::Outcome& call) {
+        if (!call.socket) return;
+        const auto carrier = std::make_shared<Carrier>(std::move(*call.socket));
+        carrier->watch(poller_, next_key_);
+        callers_.emplace(next_key_++, Caller{carrier});
+      });
+  Clock::time_point looked_at = Clock::now();
+  for (Clock::time_point next_pulse; !stop.stop_requested();) {
+    rpc.wait(looked_at + tick, poller_.signal());
+    const std::scoped_lock lock(mutex_);
+    for (const std::uint64_t key : poller_.take()) {
+      if (key < seats_.size()) read_start(static_cast<Place>(key));
+      if (const auto caller = callers_.find(key); caller != callers_.end())
+        read_caller(caller->second);
+    }
+    const Clock::time_point now = Clock::now();
+    if (now < looked_at + tick) continue;
+    // A pause of this process condemns no host.
+    const auto since = std::min<Clock::duration>(now - std::exchange(looked_at, now), pulse_period);
+    for (Place place = 0; place < seats_.size(); ++place) look_at(place, since);
+    if (now < next_pulse) continue;
+    next_pulse = now + pulse_period;
+    for (Seat& seat : seats_) seat.link.send_pulse();
+    std::erase_if(callers_, [&](const auto& entry) {
+      const Caller& caller = entry.second;
+      if (!caller.place) return caller.carrier->is_closed() || now > caller.since + time_for_a_hello;
+      return seats_[*caller.place].link.carrier() != caller.carrier;
+    });
   }
 }
 
-bool Agents::look_after(Connection& connection, const Readiness& readiness) {
-  connection.trunk.work(readiness, [&](const Trunk::Message& message) {
-    const auto errand = std::ranges::find(connection.errands, message.command, &Errand::number);
-    if (int code = 0; errand != connection.errands.end() && absl::SimpleAtoi(message.text, &code))
-      (*errand)->told_code = code;
+void Agents::open_link(Place place) {
+  if (std::exchange(seats_[place].has_link, true)) return;
+  handlers_.on_link(place);
+  if (status_) send(place, {.kind = Kind::over, .number = static_cast<std::uint64_t>(*status_)});
+}
+
+void Agents::summon(Place place) {
+  Seat& seat = seats_[place];
+  if (seat.has_link) return;
+  const Place family = plan_.fan_out == 0 ? 0 : place / plan_.fan_out;
+  // Only the first attempt goes through the parent, which may be lost by the time of a later one.
+  if (starts_agent_in(place) && family > 0 && seat.attempt == 0 && seats_[family - 1].has_link) {
+    seat.parent = family - 1;
+    send(family - 1, {Kind::start_agent, place, ++seat.attempt});
+  } else if (starts_agent_in(place)) {
+    start_from_here(place);
+  }
+  open_link(place);
+}
+
+void Agents::start_from_here(Place place) {
+  AgentSetup own = setup();
+  own.place = place;
+  own.attempt = ++seats_[place].attempt;
+  own.is_direct = true;
+  seats_[place].start = std::make_unique<RemoteStart>(own, poller_, place, plan_.registry);
+}
+
+void Agents::stand_in_for_parent(Place place) try {
+  seats_[place].parent.reset();
+  if (!status_) start_from_here(place);
+} catch (const std::system_error& error) {
+  give_up(place, {no_connection}, error.what());
+}
+
+void Agents::send(Place place, const Message& message) {
+  if (seats_[place].has_link) seats_[place].link.send(message);
+}
+
+void Agents::send_to_all(const Message& message) {
+  for (Place place = 0; place < seats_.size(); ++place) send(place, message);
+}
+
+void Agents::give_up(Place place, const Exit& exit, const std::string& cause) {
+  Seat& seat = seats_[place];
+  if (seat.link.carrier()) seat.link.carrier()->close();
+  seat = {.attempt = seat.attempt, .heard_bytes = seat.heard_bytes};
+  handlers_.on_loss(place, exit, cause);
+}
+
+void Agents::read_start(Place place) {
+  if (!seats_[place].start) return;
+  const std::shared_ptr<Carrier> carrier = seats_[place].start->carrier();
+  const auto on_message = [&](const Message& message) {
+    // One that was held up may come after the agent has called instead.
+    if (message.kind != Kind::hello) return take(place, carrier, message);
+    if (!is_present(place)) take_hello(carrier, message);
+  };
+  note_heard(place, carrier,
+             seats_[place].start->work({on_message, std::bind_front(handlers_.on_text, place, 0),
+                                        std::bind_front(handlers_.on_text, place, 1)}));
+}
+
+void Agents::read_caller(Caller& caller) {
+  const std::size_t bytes = caller.carrier->work([&](const Message& message) {
+    if (caller.place) return take(*caller.place, caller.carrier, message);
+    if (message.kind == Kind::hello) caller.place = take_hello(caller.carrier, message);
   });
-  const bool has_ended = connection.trunk.has_ended() && connection.carrier;
-  if (has_ended) {
-    if (!connection.trunk.is_greeted() && !connection.carrier->exit) return true;
-    if (Host& host = hosts_[connection.host]; host.connection == &connection)
-      host.connection = nullptr;
-    if (!connection.trunk.is_greeted()) find_another_way(connection);
-  }
-  connection.errands.remove_if(
-      [&](const auto& errand) { return !look_after(connection, *errand); });
-  return !has_ended || !connection.errands.empty();
+  if (caller.place) note_heard(*caller.place, caller.carrier, bytes);
 }
 
-void Agents::find_another_way(Connection& connection) {
-  if (connection.is_direct && connection.carrier->exit.value_or(Exit{}).code == no_connection)
-    return;
-  hosts_[connection.host].lacks_agent = connection.is_direct;
-  try {
-    std::list<std::shared_ptr<Errand>>& errands = connection_for(connection.host).errands;
-    errands.splice(errands.end(), connection.errands);
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): they end as unreached.
-  }
-  ::eventfd_write(bell_.get(), 1);
+std::optional<Message> Agents::objection_to(const Hello& hello) const {
+  if (hello.launch != 0 && hello.launch != setup().launch)
+    return refusal("this agent belongs to an earlier launch of the job");
+  if (hello.place >= seats_.size() || hello.hosts != layout_)
+    return refusal("this agent's hosts file or options differ from those of the job");
+  const Seat& seat = seats_[hello.place];
+  if (seat.hello && seat.hello->life == hello.life) return std::nullopt;
+  const bool is_summoned = is_awaited(hello.place) && hello.attempt == seat.attempt;
+  if (hello.was_welcomed != 0 || (starts_agent_in(hello.place) && !is_summoned))
+    return refusal("the job has gone on without this agent");
+  if (seat.link.is_open() && seat.silence < longest_lull)
+    return Message{.kind = Kind::busy, .text = "the job has an agent for this host already"};
+  return std::nullopt;
 }
 
-bool Agents::look_after(Connection& connection, Errand& errand) {
-  Trunk& trunk = connection.trunk;
-  if (errand.exit) {
-    if (errand.number != 0) trunk.send({Trunk::Kind::kill, errand.number});
-  } else if ((errand.told_code || trunk.has_ended()) && !trunk.has_unwritten_bytes(errand.number)) {
-    errand.exit = Exit{errand.told_code.value_or(no_connection)};
-    ::kill(::getpid(), SIGCHLD);
-  } else if (errand.number == 0 && trunk.is_greeted()) {
-    errand.number = ++errands_started_;
-    const bool is_there = connection.carrier && !errand.reaches_an_agent;
-    const Command command =
-        is_there ? Command{"/bin/sh", "-c", errand.from_afar.back()} : errand.from_afar;
-    trunk.send({Trunk::Kind::start, errand.number, absl::StrJoin(command, std::string(1, '\0'))});
-    trunk.add_source(errand.number, STDIN_FILENO, std::move(errand.streams[STDIN_FILENO]));
-    for (const int stream : {STDOUT_FILENO, STDERR_FILENO})
-      trunk.add_sink(errand.number, stream, std::move(errand.streams.at(stream)));
+std::optional<Agents::Place> Agents::take_hello(const std::shared_ptr<Carrier>& carrier,
+                                                const Message& message) {
+  if (message.text.size() != sizeof(Hello)) return std::nullopt;
+  const auto hello = wire::load<Hello>(std::as_bytes(std::span(message.text)));
+  if (const std::optional<Message> objection = objection_to(hello)) {
+    carrier->send(*objection);
+    return std::nullopt;
   }
-  if (!errand.exit) return true;
-  trunk.remove(errand.number);
-  errand.streams = {};
-  return false;
+  Seat& seat = seats_[hello.place];
+  if (seat.hello && seat.hello->life != hello.life)
+    give_up(hello.place, {no_connection}, "a new agent has taken its place");
+  if (seat.hello && seat.hello->carriers > hello.carriers) return std::nullopt;
+  seat.hello = hello;
+  seat.parent.reset();
+  seat.closed_for = {};
+  open_link(hello.place);
+  carrier->send({.kind = Kind::welcome, .number = setup().launch});
+  seat.link.attach(carrier);
+  return hello.place;
+}
+
+void Agents::take(Place place, const std::shared_ptr<Carrier>& carrier, const Message& message) {
+  Link& link = seats_[place].link;
+  if (link.carrier() != carrier || !link.accept(message)) return;
+  if (message.kind != Kind::unreached) return handlers_.on_message(place, message);
+  if (message.rank < seats_.size() && seats_[message.rank].parent == place)
+    stand_in_for_parent(message.rank);
+}
+
+void Agents::note_heard(Place place, const std::shared_ptr<Carrier>& carrier, std::size_t bytes) {
+  Seat& seat = seats_[place];
+  if (seat.link.carrier() != carrier || bytes == 0) return;
+  seat.silence = {};
+  seat.heard_bytes += bytes;
+  if (seat.link.owes_a_confirmation()) seat.link.send_pulse();
+}
+
+void Agents::look_at(Place place, Clock::duration since_last_look) {
+  Seat& seat = seats_[place];
+  if (!seat.has_link) return;
+  seat.silence += since_last_look;
+  if (is_present(place) && !seat.link.is_open()) seat.closed_for += since_last_look;
+  if (status_) return;
+  if (is_present(place)) {
+    if (seat.closed_for > time_to_call_again) return give_up(place, {no_connection}, "it has gone");
+    if (seat.silence > std::chrono::seconds(setup().patience))
+      give_up(place, {no_connection}, "it does not answer");
+  } else if (seat.parent) {
+    if (!seats_[*seat.parent].has_link) stand_in_for_parent(place);
+  } else if (!seat.start) {
+    if (seat.silence > time_to_come_) give_up(place, {no_connection}, "it has not called");
+  } else if (const std::optional<Exit> exit = seat.start->process().wait_for({})) {
+    read_start(place);
+    if (is_present(place)) return;
+    give_up(place, exit->ok() ? Exit{no_connection} : *exit,
+            "the command that was to start it " + exit->describe());
+  }
+}
+
+/// The command may have work to do after its agent, such as fetching results. But if the agent has
+/// left that carrier, the command may have lost its connection, and have failed or hang.
+std::pair<bool, bool> Agents::look_at_the_end(Place place, int& status, Printer& errors) {
+  Seat& seat = seats_[place];
+  const bool is_heard = seat.link.is_open() && seat.silence < time_to_call_again;
+  if (!is_present(place) || (seat.link.is_open() && !is_heard)) return {false, false};
+  if (!seat.start) return {is_heard, false};
+  const bool has_carried = seat.link.carrier() == seat.start->carrier();
+  const std::optional<Exit> exit = seat.start->process().wait_for({});
+  if (!exit) return {true, has_carried && status == 0};
+  read_start(place);
+  seat.start.reset();
+  if (status == 0 && !exit->ok() && exit->signal == 0 && exit->code != no_connection) {
+    status = exit->code;
+    errors.say(fmt::format("the ranks on {} finished, but the command that started them {}",
+                           setup().logins[place], exit->describe()));
+  }
+  return {is_heard, false};
+}
+
+int Agents::conclude(int status, Printer& errors) {
+  SignalQueue signals({SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM});
+  std::unique_lock lock(mutex_);
+  status_ = status;
+  send_to_all({.kind = Kind::over, .number = static_cast<std::uint64_t>(status)});
+  bool is_late = false;
+  for (const Clock::time_point end = Clock::now() + time_to_exit;;) {
+    bool is_any_left = false;
+    bool must_wait = false;
+    for (Place place = 0; place < seats_.size(); ++place) {
+      const auto [is_left, is_needed] = look_at_the_end(place, status, errors);
+      is_any_left = is_any_left || is_left;
+      must_wait = must_wait || is_needed;
+    }
+    if (!is_any_left || (Clock::now() >= end && !must_wait)) return status;
+    if (Clock::now() >= end && !std::exchange(is_late, true))
+      errors.say("every rank has finished; waiting for ssh or --remote-start to exit");
+    lock.unlock();
+    for (const int number : signals.take(Clock::now() + 10ms)) {
+      if (number != SIGCHLD) return status == 0 ? 128 + number : status;
+    }
+    lock.lock();
+  }
 }
 
 }  // namespace landfall::launch

@@ -1,88 +1,118 @@
 #pragma once
 
-#include <array>
-#include <list>
 #include <map>
-#include <memory>
 #include <mutex>
-#include <optional>
 #include <thread>
 
-#include "launch/process.hpp"
-#include "launch/trunk.hpp"
+#include "launch/printing.hpp"
+#include "launch/remote_start.hpp"
 
 namespace landfall::launch {
 
-/// Runs the lines for a host's shell over one connection, to an agent there.
+/// The supervisor's end of the links to a job's agents. It starts them, or waits for those that
+/// others start, and finds the ones that are lost. It knows nothing of ranks.
 ///
-/// The command that reaches a host's agent is itself run by an agent: the host's parent in a tree,
-/// or the root, which runs here. So agents need not know of the tree. A host that its parent cannot
-/// reach is tried from here, and one with no agent gets a connection for each line.
+/// A thread serves the links, since the supervisor may have to wait for its log. That calls the
+/// handlers with `mutex()` locked, and everybody else locks it too.
 class Agents {
  public:
-  struct Plan {
-    std::string program;  ///< The `landfall` command here.
-    Command remote_start;
-    std::string agent_line;          ///< Starts an agent on a host.
-    std::vector<std::string> hosts;  ///< As `remote_start` takes them.
-    std::size_t fan_out = 0;         ///< 0: every host is a child of the root.
+  using Place = std::uint32_t;
+
+  struct Handlers {
+    /// The place has a new link, on which nothing has been sent.
+    std::function<void(Place)> on_link;
+    std::function<void(Place, const Message&)> on_message;
+    /// `exit` is that of ssh, or `no_connection`. What was sent to the agent is dropped.
+    std::function<void(Place, const Exit&, const std::string& cause)> on_loss;
+    /// For a line that the command which starts an agent has printed.
+    std::function<void(Place, std::size_t stream, std::string_view line)> on_text;
   };
 
-  explicit Agents(Plan plan);
-  ~Agents();
+  struct Plan {
+    /// The agents in the places that have a login are started from here. Any port will do for 0.
+    AgentSetup setup;
+    Place places = 0;
+    /// Each agent starts so many others, and this process as many. 0: it starts all.
+    unsigned fan_out = 0;
+    int registry = -1;  ///< As in `ProcessSpec`.
+  };
 
-  /// The command is `remote_start`, a host and a line. The result stands for that process, and must
-  /// not outlive this object. Its end raises SIGCHLD.
-  std::unique_ptr<Process> start(const ProcessSpec& spec);
-  /// Ends the connection to that host, if nothing has come on it for so long.
-  void disconnect(const std::string& host, std::chrono::seconds silence);
+  /// It listens at once, and serves from `begin` on.
+  Agents(Plan plan, Handlers handlers);
+  /// `variables` are added to those of the setup.
+  void begin(const Environment& variables);
+  /// No handler is called after this, which must not have the mutex.
+  void stop() { thread_ = {}; }
+
+  [[nodiscard]] std::mutex& mutex() { return mutex_; }
+  [[nodiscard]] const AgentSetup& setup() const { return plan_.setup; }
+
+  /// Starts an agent there or begins to wait for one, unless it has one. Throws if that fails.
+  void summon(Place place);
+  /// It is dropped if the place has no agent, and awaits none.
+  void send(Place place, const Message& message);
+  void send_to_all(const Message& message);
+  void give_up(Place place, const Exit& exit, const std::string& cause);
+
+  [[nodiscard]] bool is_present(Place place) const { return seats_[place].hello.has_value(); }
+  [[nodiscard]] bool is_awaited(Place place) const {
+    return seats_[place].has_link && !is_present(place);
+  }
+  [[nodiscard]] bool starts_agent_in(Place place) const { return place < setup().logins.size(); }
+  [[nodiscard]] Clock::duration silence_of(Place place) const { return seats_[place].silence; }
+  /// Counts the bytes that have come from its agents.
+  [[nodiscard]] std::uint64_t heard_from(Place place) const { return seats_[place].heard_bytes; }
+
+  /// Tells the agents that the job has ended with this status, and waits until they have gone.
+  /// Returns the status, which the failure of a command that started one may change. It must not
+  /// have the mutex.
+  int conclude(int status, Printer& errors);
 
  private:
-  class Handle;
-
-  /// One command.
-  struct Errand {
-    Command from_afar{};
-    std::array<os::Descriptor, 3> streams{};  ///< Until it starts.
-    bool reaches_an_agent = false;
-    std::uint32_t number = 0;  ///< 0 until it starts.
-    std::optional<int> told_code{};
-    std::optional<Exit> exit{};  ///< Once all its output has been passed on, or it is killed.
+  struct Seat {
+    bool has_link = false;
+    Link link{};
+    std::optional<Hello> hello{};  ///< The last, of the agent that is there.
+    std::uint32_t attempt = 0;
+    std::optional<Place> parent{};  ///< Whose agent is starting this one.
+    std::unique_ptr<RemoteStart> start{};
+    Clock::duration silence{};
+    Clock::duration closed_for{};
+    std::uint64_t heard_bytes = 0;
   };
 
-  /// To one agent.
-  struct Connection {
-    Trunk trunk;
-    std::shared_ptr<Errand> carrier{};  ///< Null for the root.
-    std::string host{};
-    bool is_direct = true;
-    std::list<std::shared_ptr<Errand>> errands{};
+  struct Caller {
+    std::shared_ptr<Carrier> carrier;
+    Clock::time_point since = Clock::now();
+    std::optional<Place> place{};
   };
 
-  struct Host {
-    std::string parent{};  ///< Empty: the root.
-    Connection* connection = nullptr;
-    bool lacks_agent = false;
-    std::filesystem::path errors{};  ///< Of one of its ranks. What ssh has to say goes there.
-  };
-
-  /// To the agent that runs what is meant for that host, which may be the root. It starts if need
-  /// be.
-  Connection& connection_for(const std::string& name);
   void serve(const std::stop_token& stop);
-  /// False once it is over.
-  bool look_after(Connection& connection, const Readiness& readiness);
-  bool look_after(Connection& connection, Errand& errand);
-  /// For one that has ended before its agent spoke.
-  void find_another_way(Connection& connection);
+  void open_link(Place place);
+  void start_from_here(Place place);
+  void stand_in_for_parent(Place place);
+  void read_start(Place place);
+  void read_caller(Caller& caller);
+  /// Returns the place, if the agent has it from now on.
+  std::optional<Place> take_hello(const std::shared_ptr<Carrier>& carrier, const Message& message);
+  [[nodiscard]] std::optional<Message> objection_to(const Hello& hello) const;
+  void take(Place place, const std::shared_ptr<Carrier>& carrier, const Message& message);
+  void note_heard(Place place, const std::shared_ptr<Carrier>& carrier, std::size_t bytes);
+  void look_at(Place place, Clock::duration since_last_look);
+  /// Whether the agent or its command is still there, and whether that must be waited for.
+  std::pair<bool, bool> look_at_the_end(Place place, int& status, Printer& errors);
 
   Plan plan_;
+  Handlers handlers_;
+  std::uint64_t layout_ = plan_.setup.hash_of_layout();
   std::mutex mutex_;
-  std::optional<Process> root_;
-  std::list<Connection> connections_;  ///< The root's is the first, and stays.
-  std::map<std::string, Host> hosts_;
-  std::uint32_t errands_started_ = 0;
-  os::Descriptor bell_;
+  os::Descriptor listener_;
+  Poller poller_;
+  std::vector<Seat> seats_;
+  std::map<std::uint64_t, Caller> callers_;  ///< Their keys follow those of the places.
+  std::uint64_t next_key_ = plan_.places;
+  Clock::duration time_to_come_;
+  std::optional<int> status_;
   std::jthread thread_;
 };
 

@@ -13,14 +13,17 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Reads "+ GROUP" and "- GROUP" until the launcher is gone. The second rm is for a file that a
+// Reads "+ GROUP" and "- GROUP" until the launcher is gone. A group that names a session stands for
+// all in that session, if /proc is that of this namespace. The second rm is for a file that a
 // dying rank made during the first. It waits inside the job folder, since that path may lead to
 // another job's by then.
 constexpr const char* clean_up = R"(
-trap '' HUP INT QUIT TERM
+trap '' HUP INT QUIT TERM USR1 USR2 ALRM XCPU VTALRM PROF IO PWR $(seq 34 64)
+[ /proc/self -ef /proc/$$ ] && list='cat /proc/[0-9]*/stat' || list=:
 [ -z "$2" ] || cd "$2" || set -- "$1"
-groups=$(awk '$1 == "+" { live[$2] } $1 == "-" { delete live[$2] }
-              END { for (group in live) print "-" group }')
+groups=$(awk -v list="$list" '$1 == "+" { live[$2] } $1 == "-" { delete live[$2] }
+  END { for (group in live) { print "-" group; is_any = 1 }
+        while (is_any && (list | getline) > 0) if (sub(/.*\) /, "") && $4 in live) print "-" $3 }')
 [ -z "$groups" ] || kill -s KILL -- $groups
 remove() {
   [ -z "$2" ] || {
@@ -111,7 +114,7 @@ Guardian::~Guardian() {
   ::shutdown(registry(), SHUT_WR);
   // The job folder's server may hang.
   const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(10);
-  while (!process_->own_exit() && std::chrono::steady_clock::now() < end)
+  while (!process_->wait_for({}) && std::chrono::steady_clock::now() < end)
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   process_->let_go();
 }

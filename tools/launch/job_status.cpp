@@ -61,7 +61,6 @@ bool is_missed_by_a_later_stage(Rank rank, std::size_t stage, const History& log
 /// A restart is an ending of its own, which counts too.
 bool is_made_up_for(const Ending& ending, const History& log) {
   const bool was_restarted = ending.remedy == Remedy::restarted;
-  if (ending.owes_output) return false;
   if (!ending.stage) return was_restarted;
   if (*ending.stage >= log.jobs().size()) return false;  // The log can no longer be read.
   const Job& stage = log.jobs()[*ending.stage];
@@ -161,9 +160,9 @@ JobStatus status_of(std::span<const Ending> endings, const History& log, const D
   for (const Ending& ending : endings) {
     if (ending.exit.ok() || is_made_up_for(ending, log)) continue;
     return {ending.exit.code,
-            fmt::format("the job never made up for the failure of rank {}, so its {} may be "
+            fmt::format("the job never made up for the failure of rank {}, so its work may be "
                         "missing",
-                        ending.rank, ending.owes_output ? "output" : "work")};
+                        ending.rank)};
   }
   const auto has_joined = [](const Ending& ending) { return ending.notes.has(Note::joined); };
   const bool has_no_job = log.jobs().empty() && std::ranges::none_of(endings, has_joined);

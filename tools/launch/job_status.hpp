@@ -17,7 +17,7 @@ struct Ending {
   enum class Cause : std::uint8_t {
     exit,       ///< `exit` says it all.
     retired,    ///< By the keeper or the user, while it still ran.
-    host_lost,  ///< The connection to its host ended first.
+    host_lost,  ///< Its agent was lost first.
     shut_out,   ///< It was a restart, and never got back into the job.
     launcher,   ///< The job was being ended, by a signal or an abort.
   };
@@ -29,8 +29,6 @@ struct Ending {
   Cause cause = Cause::exit;
   Remedy remedy = Remedy::none;
   bootstrap::Notes notes{};
-  /// Its connection has ended, and what it printed before a final commit may not all have come.
-  bool owes_output = false;
   /// The index in `History::jobs` of the rank's newest stage at the time. Empty before the first.
   std::optional<std::size_t> stage{};
   std::uint32_t generation = 0;  ///< Of the rank in that stage.

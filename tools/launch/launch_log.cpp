@@ -2,7 +2,7 @@
 
 #include "bootstrap/background.hpp"
 #include "bootstrap/directory/full_folder.hpp"
-#include "launch/output_relay.hpp"
+#include "launch/printing.hpp"
 #include "launch/shared_copy.hpp"
 #include "launch/system.hpp"
 

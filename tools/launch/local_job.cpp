@@ -139,7 +139,6 @@ int LocalJob::run(const Command& command, const Recovery& recovery) {
                            {.start = [&](Rank rank) { start(rank, command); },
                             .recovery = recovery,
                             .must_be_joined = must_be_joined(size(), state_->spec.environment),
-                            .location = {{"LANDFALL_JOB_DIR", job_dir()}, {"LANDFALL_HOSTS", ""}},
                             .log = &*state_->log});
 }
 

@@ -1,7 +1,6 @@
 #include "launch/output_relay.hpp"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
@@ -17,7 +16,6 @@
 #include <mutex>
 #include <span>
 
-#include "bootstrap/text.hpp"
 #include "launch/system.hpp"
 
 namespace landfall::launch {
@@ -26,8 +24,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int bytes_a_read = 64 << 10;
-/// A longer line is broken, so that a rank that never ends one cannot fill our memory.
-constexpr std::size_t longest_line_bytes = 1 << 20;
 /// Each fork copies the descriptor table, and 2,000 pipes in it double the time to start a rank.
 constexpr std::size_t max_pipes_per_table = 512;
 
@@ -46,13 +42,9 @@ std::size_t unread_bytes_in(const os::Descriptor& pipe) {
   return count;
 }
 
-ssize_t read_watched(const LabelledPipe& pipe, int fd, std::span<char> bytes) {
-  return pipe.farewell->watch(bytes, [&] { return ::read(fd, bytes.data(), bytes.size()); });
-}
-
 class LineReader {
  public:
-  explicit LineReader(LabelledPipe* pipe) : pipe_(*pipe), fd_(open_pipe(pipe->path, O_RDONLY)) {
+  explicit LineReader(LabelledPipe* pipe) : pipe_(*pipe), fd_(open_pipe(pipe->path, O_RDONLY)), lines_(pipe->label) {
     std::error_code lacks_proc;
     const fs::path lasting =
         "/proc" / fs::read_symlink("/proc/thread-self", lacks_proc) / "fd" / std::to_string(fd());
@@ -64,55 +56,37 @@ class LineReader {
   /// Returns false if there was nothing.
   bool copy_some() {
     std::array<char, bytes_a_read> bytes;
-    const auto read = [&] { return pipe_.seams->read(pipe_, fd(), bytes); };
+    const auto read = [&] { return pipe_.seams->read(fd(), bytes); };
     ssize_t count = read();
     if (count == 0) {
-      finish_line();
+      print({});
       count = read();
     }
     if (count > 0) copied_bytes_ += count;
-    if (count > 0) print_lines({bytes.data(), static_cast<std::size_t>(count)});
-    if (count == 0 || unfinished_.size() >= longest_line_bytes) finish_line();
+    if (count >= 0) print({bytes.data(), static_cast<std::size_t>(count)});
     return count > 0;
   }
 
   /// No more than the pipe holds, since a process that outlived the job may go on writing.
   void copy_the_rest() {
     const std::size_t most_bytes =
-        copied_bytes_ + pipe_.seams->held_bytes() + std::max(::fcntl(fd(), F_GETPIPE_SZ), 0);
+        copied_bytes_ + std::max(::fcntl(fd(), F_GETPIPE_SZ), 0);
     while (copied_bytes_ < most_bytes && copy_some()) continue;
-    finish_line();
+    print({});
   }
 
  private:
-  void finish_line() {
-    if (!unfinished_.empty()) print_lines("\n");
-  }
-
-  void print_lines(std::string_view text) {
-    std::string lines;
-    bool wants_receipt = false;
-    for (std::size_t end = 0; (end = text.find('\n')) != std::string_view::npos;) {
-      unfinished_.append(text.substr(0, end));
-      text.remove_prefix(end + 1);
-      if (pipe_.farewell->strip(unfinished_)) continue;
-      if (bootstrap::trim(unfinished_).ends_with(receipt::request)) {
-        wants_receipt = true;
-      } else if (!pipe_.farewell->is_echo(unfinished_)) {
-        lines.append(pipe_.label).append(unfinished_).push_back('\n');
-      }
-      unfinished_.clear();
-    }
-    unfinished_.append(text);
-    print_whole(pipe_.destination, lines);
-    if (!wants_receipt) return;
+  void print(std::string_view bytes) {
+    const Lines::Batch batch = lines_.add(bytes);
+    if (!batch.text.empty()) print_whole(pipe_.destination, batch.text);
+    if (!batch.wants_receipt) return;
     using enum receipt::Answer;
     *pipe_.answer = is_all_written(pipe_.destination) ? written : refused;
   }
 
   LabelledPipe pipe_;
   os::Descriptor fd_;
-  std::string unfinished_;
+  Lines lines_;
   std::size_t copied_bytes_ = 0;
 };
 
@@ -179,23 +153,16 @@ std::size_t pipes_per_table() {
   return std::clamp<std::size_t>(limit.rlim_cur / 2, 1, max_pipes_per_table);
 }
 
-bool same_file(int one, int other) {
-  struct stat first {};
-  struct stat second {};
-  return ::fstat(one, &first) == 0 && ::fstat(other, &second) == 0 &&
-         first.st_dev == second.st_dev && first.st_ino == second.st_ino;
-}
-
 }  // namespace
 
 void Seams::add(const fs::path& pipe) {
   const os::Descriptor file = open_pipe(pipe, O_RDONLY);
   const std::scoped_lock lock(mutex_);
-  const std::uint64_t offset = read_bytes_ + held_.size() + unread_bytes_in(file);
+  const std::uint64_t offset = read_bytes_ + unread_bytes_in(file);
   if (offsets_.empty() || offsets_.back() != offset) offsets_.push_back(offset);
 }
 
-ssize_t Seams::read(const LabelledPipe& pipe, int fd, std::span<char> bytes) {
+ssize_t Seams::read(int fd, std::span<char> bytes) {
   const std::scoped_lock lock(mutex_);
   if (!offsets_.empty() && offsets_.front() == read_bytes_) {
     offsets_.pop_front();
@@ -203,34 +170,9 @@ ssize_t Seams::read(const LabelledPipe& pipe, int fd, std::span<char> bytes) {
   }
   const std::uint64_t room = offsets_.empty() ? bytes.size() : offsets_.front() - read_bytes_;
   bytes = bytes.first(std::min<std::uint64_t>(room, bytes.size()));
-  ssize_t count = std::min(std::ssize(held_), std::ssize(bytes));
-  std::copy_n(held_.begin(), count, bytes.begin());
-  held_.erase(held_.begin(), held_.begin() + count);
-  if (count == 0) count = read_watched(pipe, fd, bytes);
+  const ssize_t count = ::read(fd, bytes.data(), bytes.size());
   if (count > 0) read_bytes_ += count;
   return count;
-}
-
-Seams::Level Seams::level(const fs::path& pipe) {
-  const os::Descriptor file = open_pipe(pipe, O_RDWR);
-  const std::scoped_lock lock(mutex_);
-  pollfd room{.fd = file.get(), .events = POLLOUT, .revents = 0};
-  return {read_bytes_ + held_.size() + unread_bytes_in(file), ::poll(&room, 1, 0) == 0};
-}
-
-std::size_t Seams::hold(const LabelledPipe& pipe) {
-  const os::Descriptor file = open_pipe(pipe.path, O_RDONLY);
-  const std::scoped_lock lock(mutex_);
-  // The byte that stays in the pipe wakes the reader, for as long as any are held.
-  std::vector<char> bytes(std::max<std::size_t>(unread_bytes_in(file), 1) - 1);
-  bytes.resize(std::max<ssize_t>(read_watched(pipe, file.get(), bytes), 0));
-  held_.insert(held_.end(), bytes.begin(), bytes.end());
-  return bytes.size();
-}
-
-std::size_t Seams::held_bytes() {
-  const std::scoped_lock lock(mutex_);
-  return held_.size();
 }
 
 OutputRelay::OutputRelay(const std::vector<LabelledPipe*>& pipes, const fs::path& scratch) {
@@ -265,33 +207,6 @@ OutputRelay::~OutputRelay() { stop(); }
 void OutputRelay::stop() {
   std::ignore = ::write(stop_pipe_.get(), "", 1);
   threads_.clear();
-}
-
-bool is_all_written(std::FILE* destination) {
-  // A pipe or a terminal cannot be synced.
-  return std::ferror(destination) == 0 &&
-         (::fdatasync(::fileno(destination)) == 0 || errno == EINVAL);
-}
-
-void print_whole(std::FILE* destination, std::string_view text) {
-  static const bool one_file = same_file(STDOUT_FILENO, STDERR_FILENO);
-  static std::mutex output;
-  static std::mutex errors;
-  const std::scoped_lock lock(destination == stdout || one_file ? output : errors);
-  std::fflush(destination);
-  // The stream may be a non-blocking pipe, on which stdio would drop what does not fit.
-  const int fd = ::fileno(destination);
-  while (!text.empty()) {
-    const ssize_t written = TEMP_FAILURE_RETRY(::write(fd, text.data(), text.size()));
-    if (written < 0 && errno != EAGAIN) break;
-    pollfd room{.fd = fd, .events = POLLOUT, .revents = 0};
-    if (written < 0) ::poll(&room, 1, -1);
-    if (written > 0) text.remove_prefix(written);
-  }
-  if (text.empty()) return;
-  // This fails too, and so marks the stream for whoever checks it at the end.
-  std::fwrite(text.data(), 1, text.size(), destination);
-  std::fflush(destination);
 }
 
 }  // namespace landfall::launch

@@ -13,37 +13,23 @@
 #include <thread>
 #include <vector>
 
-#include "launch/cue.hpp"
+#include "launch/printing.hpp"
 #include "launch/receipt.hpp"
 #include "os/descriptor.hpp"
 
 namespace landfall::launch {
 
-struct LabelledPipe;
-
 /// Where each process's output ends in a pipe. The reader may be behind, and then never sees the
 /// pipe hang up between one process and the next.
 class Seams {
  public:
-  struct Level {
-    std::uint64_t written_bytes;
-    bool is_full;
-    bool operator==(const Level&) const = default;
-  };
-
   /// Call it when no process writes to the pipe.
   void add(const std::filesystem::path& pipe);
   /// Reads no further than the next seam. At one, returns 0 as at the end of a file.
-  ssize_t read(const LabelledPipe& pipe, int fd, std::span<char> bytes);
-
-  [[nodiscard]] Level level(const std::filesystem::path& pipe);
-  /// Makes room in the pipe, and keeps what was in it for `read`. Returns how much that was.
-  std::size_t hold(const LabelledPipe& pipe);
-  [[nodiscard]] std::size_t held_bytes();
+  ssize_t read(int fd, std::span<char> bytes);
 
  private:
   std::mutex mutex_;
-  std::deque<char> held_;
   std::uint64_t read_bytes_ = 0;
   std::deque<std::uint64_t> offsets_;
 };
@@ -53,7 +39,6 @@ struct LabelledPipe {
   std::filesystem::path path;
   std::string label;
   std::FILE* destination = nullptr;
-  std::shared_ptr<Cue> farewell = std::make_shared<Cue>("");
   std::shared_ptr<Seams> seams = std::make_shared<Seams>();
   /// For the supervisor to pass on.
   std::shared_ptr<std::atomic<receipt::Answer>> answer =
@@ -78,10 +63,5 @@ class OutputRelay {
   os::Descriptor stop_pipe_;
   std::vector<std::jthread> threads_;
 };
-
-/// Writes `text` so that no relayed line lands inside it.
-void print_whole(std::FILE* destination, std::string_view text);
-/// Whether all that has been printed there has been taken, and is on the disk if that is a file.
-bool is_all_written(std::FILE* destination);
 
 }  // namespace landfall::launch

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -13,6 +14,7 @@
 #include <climits>
 #include <csignal>
 
+#include "launch/process_tree.hpp"
 #include "launch/system.hpp"
 #include "os/descriptor.hpp"
 
@@ -64,10 +66,25 @@ bool redirect(int stream, const std::filesystem::path& file, int open_file) {
   return fd >= 0 && ::fcntl(fd, F_SETFL, O_APPEND) == 0 && ::dup2(fd, stream) >= 0;
 }
 
+/// Runs in the child. It returns in another child of the same parent, whose number it reports with
+/// a minus.
+void continue_in_new_session(int registry, int failure_pipe) {
+  report(registry, '+', ::setsid());
+  const auto twin = static_cast<int>(::syscall(SYS_clone, CLONE_PARENT | SIGCHLD, 0, 0, 0, 0));
+  if (twin == 0) return;
+  const int news = twin > 0 ? -twin : errno;
+  std::ignore = ::write(failure_pipe, &news, sizeof news);
+  ::_exit(0);
+}
+
 /// Runs in the child, which shares the parent's memory until exec: system calls only.
 [[noreturn]] void become(const ProcessSpec& spec, const StringTable& arguments,
                          const StringTable& variables, int failure_pipe) {
-  ::setpgid(0, 0);
+  if (spec.has_own_session) {
+    continue_in_new_session(spec.registry, failure_pipe);
+  } else {
+    ::setpgid(0, 0);
+  }
   report(spec.registry, '+', ::getpid());
   if (!spec.pid_variable.empty()) {
     char* value = variables.data()[0] + spec.pid_variable.size() + 1;
@@ -155,7 +172,11 @@ Process::Process(const ProcessSpec& spec) : registry_(spec.registry) {
   pid_ = spawn(spec, std::exchange(childs_end, {}).get());
 
   int cause = 0;
-  if (TEMP_FAILURE_RETRY(::read(failures.get(), &cause, sizeof cause)) > 0) {
+  for (int news = 0; TEMP_FAILURE_RETRY(::read(failures.get(), &news, sizeof news)) > 0;) {
+    if (news < 0) session_ = std::exchange(pid_, -news);
+    if (news > 0) cause = news;
+  }
+  if (cause != 0) {
     wait();
     throw std::system_error(cause, std::generic_category(), "cannot start " + spec.command[0]);
   }
@@ -167,14 +188,18 @@ Process::~Process() {
 }
 
 void Process::signal(int signal_number) const {
-  if (distant_ && signal_number == SIGKILL) distant_->kill();
-  if (exit_ || distant_) return;
+  if (exit_) return;
+  std::set<pid_t> groups;
+  if (session_ != 0) (groups = groups_in({session_, pid_})).insert(session_);
+  const pid_t own = ::getpgid(pid_);
+  if (own == pid_) groups.insert(own);
+  for (const pid_t group : groups) ::kill(-group, signal_number);
   // A child that has moved to another group is still ours to end.
-  ::kill(::getpgid(pid_) == pid_ ? -pid_ : pid_, signal_number);
+  if (!groups.contains(own)) ::kill(pid_, signal_number);
 }
 
 bool Process::stopped() const {
-  return !exit_ && !distant_ && peek(pid_, WSTOPPED | WNOHANG).si_pid != 0;
+  return !exit_ && peek(pid_, WSTOPPED | WNOHANG).si_pid != 0;
 }
 
 os::Descriptor Process::end_signal() const {
@@ -184,13 +209,10 @@ os::Descriptor Process::end_signal() const {
 
 Exit Process::wait() { return collect(0).value_or(Exit{.code = EXIT_FAILURE}); }
 
-std::optional<Exit> Process::own_exit() { return collect(WNOHANG); }
-
 std::optional<Exit> Process::wait_until_stopped() { return collect(WSTOPPED); }
 
 std::optional<Exit> Process::wait_for(std::chrono::milliseconds timeout) {
   using std::chrono::steady_clock;
-  if (reported_) return reported_;
   const auto deadline = steady_clock::now() + std::min(timeout, decltype(timeout){INT_MAX});
   while (!collect(WNOHANG) && steady_clock::now() < deadline) {
     const os::Descriptor handle = end_signal();
@@ -203,14 +225,17 @@ std::optional<Exit> Process::wait_for(std::chrono::milliseconds timeout) {
 
 std::optional<Exit> Process::collect(int wait_options) {
   if (exit_) return exit_;
-  if (distant_) return exit_ = distant_->exit();
   const siginfo_t info = peek(pid_, WEXITED | wait_options);
   if (info.si_pid == 0 || info.si_code == CLD_STOPPED) return std::nullopt;
 
   // Until the child is reaped its number cannot be reused, so this hits only its own group.
   ::kill(-pid_, SIGKILL);
-  report(registry_, '-', pid_);
-  ::waitpid(pid_, nullptr, 0);
+  if (session_ != 0) signal(SIGKILL);
+  for (const pid_t child : {pid_, session_}) {
+    if (child == 0) continue;
+    report(registry_, '-', child);
+    ::waitpid(child, nullptr, 0);
+  }
   exit_ = info.si_code == CLD_EXITED ? Exit{.code = info.si_status}
                                      : Exit{.code = 128 + info.si_status, .signal = info.si_status};
   return exit_;

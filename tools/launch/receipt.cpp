@@ -8,7 +8,7 @@
 
 #include "bootstrap/environment.hpp"
 #include "bootstrap/notes.hpp"
-#include "launch/output_relay.hpp"
+#include "launch/printing.hpp"
 
 namespace landfall::launch::receipt {
 namespace {

@@ -16,7 +16,7 @@ enum class Answer : std::uint8_t { written, refused, none };
 
 /// For a rank. It is `written` at once if the output does not lead to `landfall run`.
 Answer await(std::chrono::seconds patience);
-/// For the launcher of a local rank. A remote one's keeper does the same.
+/// For the rank's parent.
 void give(const std::filesystem::path& notes, bool is_written);
 
 }  // namespace landfall::launch::receipt

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
+#include <deque>
+#include <optional>
 #include <stdexcept>
 
 #include "landfall/types.hpp"
@@ -9,7 +12,7 @@ namespace landfall::launch {
 
 /// What a launcher does about ranks that fail. By default they end the job.
 struct Recovery {
-  unsigned restarts = 0;     ///< How many are started again on their hosts, over the whole job.
+  unsigned restarts = 0;     ///< How many are started again on their hosts: see `RestartBudget`.
   unsigned spare_hosts = 0;  ///< So many of the last hosts get ranks only as replacements.
   Rank min_ranks = 0;        ///< The job goes on while it has this many. 0: all.
 
@@ -22,6 +25,39 @@ struct Recovery {
   [[nodiscard]] std::chrono::seconds replacement_time() const {
     return std::chrono::seconds(replaces() ? 10 : 0);
   }
+};
+
+/// Limits the rate of restarts. Each is given back an hour later, but in a job that commits only
+/// once that has got further. So a crash that comes at the same point each time ends the job.
+class RestartBudget {
+ public:
+  static constexpr std::chrono::hours period{1};
+
+  /// The newest stage, and its last commit if it has one.
+  struct Progress {
+    std::size_t stages = 0;
+    std::optional<std::uint64_t> commit{};
+
+    bool operator==(const Progress&) const = default;
+  };
+
+  explicit RestartBudget(unsigned most) : most_(most) {}
+
+  [[nodiscard]] unsigned left() const { return most_ - static_cast<unsigned>(spent_.size()); }
+  void spend() { spent_.emplace_back(now_, progress_); }
+  void refresh(Clock::time_point now, const Progress& progress) {
+    now_ = now;
+    progress_ = progress;
+    while (!spent_.empty() && now - spent_.front().first >= period &&
+           (!progress.commit || progress != spent_.front().second))
+      spent_.pop_front();
+  }
+
+ private:
+  unsigned most_;
+  Clock::time_point now_{};
+  Progress progress_;
+  std::deque<std::pair<Clock::time_point, Progress>> spent_;
 };
 
 }  // namespace landfall::launch

@@ -20,6 +20,8 @@ class SignalQueue {
 
   /// The signals that have come, waiting for one until about `deadline` at the latest.
   std::vector<int> take(std::optional<Clock::time_point> deadline);
+  /// It is readable while one waits.
+  [[nodiscard]] int signal() const { return read_end_; }
 
  private:
   int read_end_;

@@ -3,15 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <future>
+#include <map>
 #include <set>
 #include <utility>
 
 #include "bootstrap/environment.hpp"
-#include "launch/end_watch.hpp"
 #include "launch/job_status.hpp"
+#include "launch/printing.hpp"
 #include "launch/signal_queue.hpp"
-#include "launch/surveyor.hpp"
 #include "membership/electorate.hpp"
 
 namespace landfall::launch {
@@ -24,33 +23,30 @@ using Remedy = Ending::Remedy;
 /// Every rank hears of a failure within this time, and may want to say so or save its work.
 constexpr auto time_to_report = 10s;
 constexpr auto time_to_terminate = 2s;
-constexpr auto pause_for_input = 10ms;
 /// The rank that aborts the job has this long to give the cause.
 constexpr auto time_to_abort = 1s;
-/// The connection to a rank that has been killed ends once it has brought nothing for so long.
+/// A killed rank on another host is waited for until that has brought no output for so long.
 constexpr auto time_for_output = 1s;
 constexpr auto log_period = 100ms;
 /// A job that is ending waits so long for a job folder that does not answer.
 constexpr auto time_for_the_log = 3s;
 constexpr auto time_to_end_together = 500ms;
-constexpr auto stop_period = 1s;
+constexpr auto stop_period = 500ms;
+/// With the time that it takes to see a stop, any peer has lost the process by then.
+constexpr auto stop_beyond_timeout = 2500ms;
 /// The ranks that fail after these most likely do so because of them.
 constexpr unsigned failures_named = 8;
 
 class Supervisor {
  public:
-  Supervisor(RankSet& ranks, const Supervision& supervision)
+  Supervisor(Ranks& ranks, const Supervision& supervision)
       : ranks_(ranks),
         start_(supervision.start),
         log_(supervision.log),
-        gate_(supervision.gate),
-        move_to_spare_(supervision.move_to_spare),
         on_roster_(supervision.on_roster),
         recovery_(supervision.recovery),
         demands_{recovery_.min_ranks, supervision.must_be_joined},
         restarts_(recovery_.restarts) {
-    if (restarts_ > 0) surveyor_.emplace(ranks, supervision.location);
-    if (supervision.hosts) end_watch_.emplace(ranks, *supervision.hosts);
     if (log_ != nullptr) log_->while_waiting(std::bind_front(&Supervisor::wait_for_log, this));
   }
   Supervisor(const Supervisor&) = delete;
@@ -63,134 +59,60 @@ class Supervisor {
     const bool has_started_all = start_ranks();
     for (collect_exits(); !live_.empty(); collect_exits()) {
       if (phase_ == Phase::reporting && only_stopped_ranks_remain()) escalate();
-      if (surveyor_) end_hung_ranks();
-      if (phase_ == Phase::running) end_stopped_leftovers();
-      std::optional<Clock::time_point> wake_at = surveyor_ ? surveyor_->next_due() : deadline_;
-      if (end_watch_) {
-        wake_at =
-            std::min(end_watch_->look_after(live_), wake_at.value_or(Clock::time_point::max()));
-      }
-      if (log_ != nullptr)
-        wake_at = std::min(Clock::now() + log_period, wake_at.value_or(Clock::time_point::max()));
-      if (gate_ != nullptr) {
-        wake_at =
-            std::min(gate_->look_after(ranks_, live_), wake_at.value_or(Clock::time_point::max()));
-      }
-      ranks_.pass_on_receipts();
-      if (!ranks_.flush_inputs()) wake_at = Clock::now() + pause_for_input;
+      if (Clock::now() >= next_look_for_stops_) end_stopped_ranks();
+      const Clock::time_point wake_at =
+          std::min(Clock::now() + log_period, deadline_.value_or(Clock::time_point::max()));
       for (const int number : signals_.take(wake_at)) handle_signal(number);
       if (deadline_ && Clock::now() >= *deadline_) escalate();
     }
     const JobStatus status = status_of(endings_, history(), demands_);
     if (!status.reason.empty()) say(status.reason);
-    exit_code_ = status.code;
-    await_proxies();
     if (failures_ > failures_named) {
       say(fmt::format("{} more ranks failed", failures_ - failures_named));
     }
-    return exit_code_ == 0 && !has_started_all ? 128 + interrupted_by_ : exit_code_;
+    return status.code == 0 && !has_started_all ? 128 + interrupted_by_ : status.code;
   }
 
  private:
   enum class Phase : std::uint8_t { running, reporting, terminating, killing };
 
-  /// On another thread, since the job must be handled even while nobody reads the errors.
-  void say(const std::string& message) {
-    said_ = std::async(std::launch::async, [message, earlier = std::move(said_)]() mutable {
-      if (earlier.valid()) earlier.get();
-      print_whole(stderr, "landfall: " + message + '\n');
-    });
-  }
+  void say(const std::string& message) { errors_.say(message); }
 
   /// False if a signal has ended the job first.
   bool start_ranks() {
-    Clock::time_point next_pulse;
     for (Rank rank = 0; rank < ranks_.size(); ++rank) {
       for (const int number : signals_.take(Clock::now())) handle_signal(number);
       if (interrupted_by_ != 0) return false;
       start_(rank);
       live_.insert(rank);
-      if (end_watch_ && Clock::now() >= next_pulse) next_pulse = end_watch_->look_after(live_);
     }
     return true;
   }
 
-  /// The command that started a remote rank may have work to do after it, such as fetching results.
-  void await_proxies() {
-    std::optional<Clock::time_point> deadline = Clock::now() + time_to_report;
-    for (;;) {
-      const bool has_present = collect_proxies();
-      if (!has_present && !ranks_.has_earlier_proxies()) return;
-      const bool is_needed = has_present && exit_code_ == 0 && interrupted_by_ == 0;
-      if (!deadline && !is_needed) break;
-      if (deadline && Clock::now() >= *deadline) {
-        if (!is_needed) break;
-        say("every rank has finished; waiting for ssh or --remote-start to exit, which a process "
-            "that has kept a rank's output open can prevent");
-        deadline.reset();
-      }
-      for (const int number : signals_.take(deadline)) {
-        if (number == SIGCHLD || number == SIGUSR1 || number == SIGUSR2 || number == SIGTSTP) {
-          handle_signal(number);
-        } else {
-          if (exit_code_ == 0) exit_code_ = 128 + number;
-          deadline = Clock::now();
-        }
-      }
-    }
-    say("ending ssh or --remote-start, which has outlived its rank");
-  }
-
-  /// True while that of some rank's last process runs.
-  bool collect_proxies() {
-    bool has_present = false;
-    for (Rank rank = 0; rank < ranks_.size(); ++rank) {
-      if (left_out_.contains(rank)) continue;
-      if (!ranks_.started(rank) || !ranks_.process(rank).is_regarded_as_ended()) continue;
-      const std::optional<Exit> exit = ranks_.process(rank).own_exit();
-      has_present = has_present || !exit;
-      if (!exit || exit->ok() || exit_code_ != 0) continue;
-      exit_code_ = exit->code;
-      say(fmt::format("rank {} finished, but the command that started it {}", rank,
-                      exit->describe()));
-    }
-    return has_present;
-  }
-
-  void end_hung_ranks() {
-    for (const Rank rank : surveyor_->find_hung_ranks()) {
-      if (!live_.contains(rank)) continue;
-      // From afar, a bad link or a leftover at the rank's port looks the same.
-      if (ranks_.is_remote(rank)) {
-        ranks_.end_if_stopped(rank);
-        continue;
-      }
-      say(fmt::format("rank {} does not answer, and the job has lost it or waits for it; ending it",
-                      rank));
-      ranks_.process(rank).signal(SIGKILL);
-    }
-  }
-
-  /// Nobody is left to lose such ranks. Looks are counted, in case the whole job was stopped.
-  void end_stopped_leftovers() {
-    if (live_.size() + left_out_.size() == ranks_.size() || Clock::now() < next_look_for_stops_)
-      return;
+  /// A rank that stays stopped is killed if it can be replaced, or if the job is left with nothing
+  /// else. Looks are counted, and none while the whole job is stopped, so such a pause ends nothing.
+  void end_stopped_ranks() {
     next_look_for_stops_ = Clock::now() + stop_period;
-    const auto groups =
-        end_watch_ ? std::set<pid_t>() : groups_with_a_stopped_process(/*must_have_a_node=*/true);
-    const bool are_all_stopped = std::ranges::all_of(live_, [&](Rank rank) {
-      if (end_watch_) return end_watch_->is_stopped(rank);
-      const pid_t own = ranks_.process(rank).pid();
-      return ranks_.process(rank).stopped() || groups.contains(own) ||
-             is_stopped_below(own, ranks_.notes_of(rank).process);
-    });
-    stopped_for_ = are_all_stopped ? stopped_for_ + stop_period : Clock::duration{};
-    // A host's word may be a few seconds old.
-    if (!are_all_stopped || stopped_for_ <= bootstrap::peer_timeout_from_environment() + 3s) return;
-    stopped_for_ = {};
-    say("only stopped ranks are left; ending them");
-    for (const Rank rank : live_)
-      end_watch_ ? ranks_.end_if_stopped(rank) : ranks_.process(rank).signal(SIGKILL);
+    const membership::Job* const job = log_ != nullptr ? log_->job() : nullptr;
+    const bool can_replace =
+        phase_ == Phase::running && restarts_.left() > 0 && (job == nullptr || !job->is_done());
+    const bool have_some_ended = live_.size() + left_out_.size() < ranks_.size();
+    std::map<Rank, std::chrono::milliseconds> stopped;
+    for (const Rank rank : can_replace || have_some_ended ? live_ : std::set<Rank>{}) {
+      if (const auto timeout = ranks_.stop_of(rank))
+        stopped[rank] = *timeout > 0ms ? *timeout : bootstrap::peer_timeout_from_environment();
+    }
+    const bool are_all_stopped = stopped.size() == live_.size();
+    if (are_all_stopped ? !have_some_ended : !can_replace) stopped.clear();
+    std::erase_if(stopped_for_, [&](const auto& each) { return !stopped.contains(each.first); });
+    for (const auto& [rank, timeout] : stopped) {
+      if ((stopped_for_[rank] += stop_period) <= timeout + stop_beyond_timeout) continue;
+      say(are_all_stopped
+              ? fmt::format("only stopped ranks are left; ending rank {}", rank)
+              : fmt::format("rank {} does not answer, since it stays stopped; ending it", rank));
+      stopped_for_.erase(rank);
+      ranks_.kill(rank);
+    }
   }
 
   /// What cannot wait for the job folder.
@@ -208,9 +130,9 @@ class Supervisor {
     bool has_one_failed =
         std::ranges::any_of(endings_, [](const Ending& end) { return !end.exit.ok(); });
     for (const Rank rank : live_) {
-      const std::optional<Exit> exit = ranks_.process(rank).wait_for(0ms);
-      have_all_ended = have_all_ended && exit;
-      has_one_failed = has_one_failed || (exit && !exit->ok());
+      const std::optional<Ending> end = ranks_.ending_of(rank);
+      have_all_ended = have_all_ended && end;
+      has_one_failed = has_one_failed || (end && !end->exit.ok());
     }
     return phase_ == Phase::running && (has_one_failed ? recovery_.is_on() : !have_all_ended);
   }
@@ -220,29 +142,26 @@ class Supervisor {
     return log_ != nullptr ? log_->history() : none;
   }
 
-  [[nodiscard]] Ending ending_of(Rank rank, const Exit& exit) const {
-    const bool is_host_lost =
-        exit.code == no_connection && ranks_.is_remote(rank) && !ranks_.farewell_of(rank);
-    return {.rank = rank,
-            .exit = exit,
-            .cause = is_host_lost ? Cause::host_lost : Cause::exit,
-            .notes = ranks_.notes_of(rank)};
+  [[nodiscard]] RestartBudget::Progress progress() const {
+    const auto& stages = history().jobs();
+    if (stages.empty() || !stages.back().checkpoint()) return {stages.size()};
+    return {stages.size(), stages.back().checkpoint().value().number};
   }
 
   void collect_exits() {
     std::vector<Ending> ended;
     for (const Rank rank : live_) {
-      if (const auto exit = ranks_.process(rank).wait_for(0ms))
-        ended.push_back(ending_of(rank, *exit));
+      if (const auto end = ranks_.ending_of(rank)) ended.push_back(*end);
     }
     // Of ranks found dead together, one that a signal ended is the likelier cause.
     std::stable_partition(ended.begin(), ended.end(),
                           [](const Ending& end) { return end.exit.signal != 0; });
     // Only now, since an abort is entered before any rank exits for it.
     if (log_ != nullptr) log_->refresh();
+    restarts_.refresh(Clock::now(), progress());
     if (phase_ < Phase::terminating) look_for_abort(ended);
     if (log_ != nullptr) {
-      // ssh may still reach a host from which a restarted rank cannot reach the job.
+      // The agent may still be heard on a host from which a restarted rank cannot reach the job.
       for (Ending& end : ended) {
         if (end.cause == Cause::exit && is_shut_out(end.rank)) end.cause = Cause::shut_out;
       }
@@ -274,16 +193,8 @@ class Supervisor {
     }
     for (const Rank rank : std::set(live_)) {
       say(fmt::format("the job has ended before rank {} could rejoin it", rank));
-      dismiss(rank, {});
       leave_out(rank);
     }
-  }
-
-  void dismiss(Rank rank, const Exit& exit) {
-    if (!ranks_.is_remote(rank)) return ranks_.process(rank).signal(SIGKILL);
-    // Its ssh may carry other ranks' connections.
-    ranks_.process(rank).regard_as_ended(exit);
-    ranks_.hang_up(rank);
   }
 
   /// A rank's note stands in for a log that it could not write.
@@ -302,7 +213,6 @@ class Supervisor {
       return;
     }
     phase_ = Phase::terminating;
-    surveyor_.reset();
     deadline_ = Clock::now() + time_to_abort;
   }
 
@@ -312,9 +222,8 @@ class Supervisor {
       if (!log_->is_retired_by_others(rank)) continue;
       // How it ends no longer matters, even if that is with 0 or with an unheard failure.
       std::erase_if(ended, [&](const Ending& end) { return end.rank == rank; });
-      const Exit exit{.code = EXIT_FAILURE};
-      ended.push_back({rank, exit, Cause::retired});
-      dismiss(rank, exit);
+      ended.push_back({rank, {.code = EXIT_FAILURE}, Cause::retired});
+      ranks_.kill(rank);
     }
   }
 
@@ -323,8 +232,8 @@ class Supervisor {
     const auto ends_the_job = [&](const Ending& end) {
       return !end.exit.ok() && is_beyond_remedy(end, history());
     };
-    const auto runs = [&](Rank rank) { return !ranks_.process(rank).wait_for(0ms); };
-    return log_->lacked_room() && phase_ == Phase::running && restarts_ > 0 &&
+    const auto runs = [&](Rank rank) { return !ranks_.ending_of(rank); };
+    return log_->lacked_room() && phase_ == Phase::running && restarts_.left() > 0 &&
            std::ranges::none_of(ended, ends_the_job) && std::ranges::any_of(live_, runs);
   }
 
@@ -340,7 +249,7 @@ class Supervisor {
         return membership::Stance{Kind::apart};
       if (!live_.contains(rank) || std::ranges::count(ended, rank) > 0)
         return membership::Stance{Kind::ended};
-      return membership::Stance{end_watch_ && end_watch_->is_silent(rank) ? Kind::apart
+      return membership::Stance{ranks_.is_silent(rank) ? Kind::apart
                                                                           : Kind::with_us};
     });
     if (count.is_reached()) return true;
@@ -393,7 +302,7 @@ class Supervisor {
 
   /// False if the new process cannot start.
   bool start_again(Rank rank) {
-    if (surveyor_) surveyor_->note_restart(rank);
+    stopped_for_.erase(rank);
     try {
       ranks_.restart(rank);
       return true;
@@ -404,15 +313,14 @@ class Supervisor {
   }
 
   bool restart(const Ending& end) {
-    if (restarts_ == 0) return false;
-    say(fmt::format("{}; restarting it ({} restarts left)", end.describe(), --restarts_));
-    // With no restart left, ending a rank would only end the job.
-    if (restarts_ == 0) surveyor_.reset();
+    if (restarts_.left() == 0 || !ranks_.can_restart(end.rank)) return false;
+    restarts_.spend();
+    say(fmt::format("{}; restarting it ({} restarts left)", end.describe(), restarts_.left()));
     return start_again(end.rank);
   }
 
   bool move(const Ending& end, bool is_host_lost) {
-    const auto host = move_to_spare_ ? move_to_spare_(end.rank, is_host_lost) : std::nullopt;
+    const auto host = ranks_.move(end.rank, is_host_lost);
     if (!host) return false;
     say(fmt::format("{}; moving it to the spare host {}", end.describe(), *host));
     return start_again(end.rank);
@@ -422,7 +330,7 @@ class Supervisor {
     log_->give_up(rank);
     left_out_.insert(rank);
     live_.erase(rank);
-    ranks_.hang_up(rank);
+    ranks_.kill(rank);
   }
 
   bool go_on_without(const Ending& end) {
@@ -449,8 +357,7 @@ class Supervisor {
     if (job == nullptr) return restart(end) ? Remedy::restarted : Remedy::none;
     if (is_over) return go_on_without(end) ? Remedy::left_out : Remedy::none;
     // A restart on a host that is lost would only fail again, so it is the last resort.
-    const bool is_host_lost = end_watch_ && end.cause != Cause::exit &&
-                              (end.cause != Cause::retired || !end_watch_->is_stopped(end.rank));
+    const bool is_host_lost = end.cause != Cause::exit && !ranks_.is_host_well(end);
     if ((!is_host_lost && restart(end)) || move(end, is_host_lost)) return Remedy::restarted;
     if (go_on_without(end)) return Remedy::left_out;
     return is_host_lost && restart(end) ? Remedy::restarted : Remedy::none;
@@ -458,12 +365,10 @@ class Supervisor {
 
   void handle_exit(Ending end) {
     if (interrupted_by_ != 0 || phase_ > Phase::reporting) end.cause = Cause::launcher;
-    end.owes_output = gate_ != nullptr && !end.exit.ok() && gate_->is_owed_output(ranks_, end.rank);
     if (!end.exit.ok() && phase_ == Phase::running) end.remedy = recover_from(end);
     endings_.push_back(end);
     if (end.remedy != Remedy::none) return;
     live_.erase(end.rank);
-    ranks_.hang_up(end.rank);
     if (end.exit.ok()) return;
     if (end.cause != Cause::launcher && ++failures_ <= failures_named) say(end.describe());
     if (phase_ == Phase::running) escalate();
@@ -475,38 +380,36 @@ class Supervisor {
         break;
       case SIGUSR1:
       case SIGUSR2:
-        ranks_.pass_on(number);
+        ranks_.pass_on(number, /*ends_the_job=*/false);
         break;
       case SIGTSTP:
         pause_job();
         break;
       default:
-        if (phase_ == Phase::killing) ranks_.signal_all(SIGKILL);
+        if (phase_ == Phase::killing) kill_ranks();
         pass_on_and_wake(number);
         if (std::exchange(interrupted_by_, number) != 0 || phase_ == Phase::running) escalate();
     }
   }
 
   void pause_job() {
-    if (end_watch_)
+    if (ranks_.are_remote())
       return say("Ctrl-Z is ignored, since the ranks on other hosts need this process");
-    ranks_.signal_all(SIGSTOP);
+    ranks_.pass_on(SIGSTOP, /*ends_the_job=*/false);
     std::raise(SIGSTOP);
-    ranks_.signal_all(SIGCONT);
+    ranks_.pass_on(SIGCONT, /*ends_the_job=*/false);
   }
 
-  /// A stopped rank could not act on the signal, and a stopped ssh could not carry it.
+  /// A stopped rank could not act on the signal.
   void pass_on_and_wake(int number) {
-    ranks_.pass_on(number);
-    ranks_.pass_on(SIGCONT);
-    ranks_.signal_all(SIGCONT);
+    ranks_.pass_on(number, /*ends_the_job=*/true);
+    ranks_.pass_on(SIGCONT, /*ends_the_job=*/false);
   }
 
   /// Moves one step toward the end of the job.
   void escalate() {
     if (phase_ == Phase::running) {
       phase_ = Phase::reporting;
-      surveyor_.reset();
       deadline_ = Clock::now() + time_to_report;
     } else if (phase_ == Phase::reporting) {
       phase_ = Phase::terminating;
@@ -519,35 +422,26 @@ class Supervisor {
     }
   }
 
-  /// A remote rank's connection stays for as long as it has output to bring.
   void kill_ranks() {
-    const bool is_repeated = std::exchange(phase_, Phase::killing) == Phase::killing;
+    phase_ = Phase::killing;
     deadline_ = Clock::now() + time_for_output;
-    if (!is_repeated) ranks_.pass_on(SIGKILL);
-    for (const Rank rank : live_) {
-      if (!ranks_.is_remote(rank)) continue;
-      if (!ranks_.has_more_output(rank) && is_repeated) ranks_.process(rank).signal(SIGKILL);
-    }
+    ranks_.pass_on(SIGKILL, /*ends_the_job=*/true);
   }
 
   [[nodiscard]] bool only_stopped_ranks_remain() const {
-    return std::ranges::all_of(live_, [&](Rank rank) { return ranks_.process(rank).stopped(); });
+    return std::ranges::all_of(live_, [&](Rank rank) { return ranks_.stop_of(rank).has_value(); });
   }
 
-  std::future<void> said_;
+  Printer errors_{stderr};
   SignalQueue signals_{{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2}};
-  RankSet& ranks_;
+  Ranks& ranks_;
   std::function<void(Rank)> start_;
   LaunchLog* log_;
-  OutputGate* gate_;
-  std::function<std::optional<std::string>(Rank, bool)> move_to_spare_;
   std::function<void(const membership::Roster&)> on_roster_;
   std::pair<const membership::Job*, std::uint64_t> told_roster_;
   Recovery recovery_;
   Demands demands_;
-  unsigned restarts_;
-  std::optional<Surveyor> surveyor_;  // Only while a rank can be replaced.
-  std::optional<EndWatch> end_watch_;
+  RestartBudget restarts_;
   std::set<Rank> live_;
   std::set<Rank> left_out_;
   std::vector<Rank> unentered_;  ///< They have exited with 0, and the log does not say so yet.
@@ -556,16 +450,15 @@ class Supervisor {
   Phase phase_ = Phase::running;
   std::optional<Clock::time_point> deadline_;
   Clock::time_point next_look_for_stops_;
-  Clock::duration stopped_for_{};
+  std::map<Rank, Clock::duration> stopped_for_;
   bool lacks_a_majority_ = false;
   int interrupted_by_ = 0;
   unsigned failures_ = 0;
-  int exit_code_ = 0;
 };
 
 }  // namespace
 
-int supervise(RankSet& ranks, const Supervision& supervision) {
+int supervise(Ranks& ranks, const Supervision& supervision) {
   return Supervisor(ranks, supervision).run();
 }
 

@@ -16,7 +16,7 @@
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/environment.hpp"
 #include "bootstrap/text.hpp"
-#include "launch/surveyor.hpp"
+#include "launch/process_tree.hpp"
 #include "launch/system.hpp"
 #include "membership/log.hpp"
 #include "membership/spare.hpp"

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "launch/command.hpp"
+#include "wire/handshake.hpp"
+
+namespace landfall::launch {
+
+/// All that an agent runs and how. It comes from its command line or its standard input, and never
+/// over the network, so nobody there can make it run anything else.
+struct AgentSetup {
+  Command command;
+  std::string folder;     ///< The working folder.
+  Environment variables;  ///< For every rank.
+  std::string secret;
+  std::string hosts;   ///< The text of the ranks' hosts file.
+  std::string job_id;  ///< The user's, or empty.
+
+  std::vector<std::string> supervisor;  ///< The names or addresses of its host.
+  std::uint16_t port = 0;
+  /// For how long the agent and the supervisor outlast each other's silence, in seconds.
+  std::uint32_t patience = 0;
+
+  std::uint32_t place = 0;    ///< Which of the job's agents this is.
+  std::uint32_t attempt = 0;  ///< Counts those that the launcher has started in that place.
+  std::uint64_t launch = 0;   ///< 0 if the supervisor is yet to name it.
+  /// Whether its standard streams lead to the supervisor.
+  bool is_direct = false;
+
+  // For starting other agents.
+  Command remote_start;
+  std::string program;              ///< The `landfall` command on the launcher's host.
+  std::vector<std::string> logins;  ///< By place. An empty one stands for this host.
+
+  [[nodiscard]] std::string encode() const;
+  static AgentSetup decode(const std::string& bytes);
+
+  /// With which agents call the supervisor.
+  [[nodiscard]] wire::Secret key() const;
+  /// Agents that differ in this would disagree on who is where.
+  [[nodiscard]] std::uint64_t hash_of_layout() const;
+  /// Starts an agent there, which then asks for its setup.
+  [[nodiscard]] Command command_for(std::uint32_t other_place) const;
+  /// The ranks'. It is new even if the user gives one, or a second launch's restarts could enter
+  /// this job.
+  [[nodiscard]] std::string id_of_ranks() const;
+};
+
+/// An agent's first message on each carrier.
+struct Hello {
+  std::uint64_t life = 0;
+  std::uint64_t launch = 0;
+  std::uint64_t hosts = 0;  ///< See `AgentSetup::hash_of_layout`.
+  std::uint32_t place = 0;
+  std::uint32_t attempt = 0;
+  std::uint32_t carriers = 0;  ///< Counts them, since an earlier one may be the slower.
+  std::uint32_t was_welcomed = 0;
+};
+
+/// An agent of another release would misread the messages.
+inline constexpr const char* link_format = "2";
+
+/// Five peer timeouts, and 30 s at least. Then 4 s more, since the last pulse came before the
+/// outage, and a call takes time after it.
+std::chrono::seconds patience_with_silence();
+/// Both ends send a pulse so often.
+inline constexpr std::chrono::seconds pulse_period{1};
+/// An agent that has heard nothing for so long looks for another carrier.
+inline constexpr std::chrono::milliseconds longest_lull{2500};
+
+}  // namespace landfall::launch

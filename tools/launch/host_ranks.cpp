@@ -1,0 +1,189 @@
+#include "launch/host_ranks.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+
+#include <csignal>
+
+#include "bootstrap/directory/private_folder.hpp"
+#include "bootstrap/environment.hpp"
+#include "bootstrap/moves.hpp"
+#include "bootstrap/notes.hpp"
+#include "launch/receipt.hpp"
+
+namespace landfall::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using Kind = Message::Kind;
+
+/// As a shell reports a command that it cannot run.
+constexpr int cannot_start = 127;
+constexpr std::int64_t bytes_a_message = 64 << 10;
+constexpr std::chrono::seconds mending_period{1};
+
+}  // namespace
+
+HostRanks::HostRanks(const AgentSetup& setup, Link& link, const Poller& poller)
+    : setup_(setup), link_(link), poller_(poller) {
+  write_files(/*only_missing=*/false);
+}
+
+/// A cleaner of TMPDIR may take them, or their folder.
+void HostRanks::write_files(bool only_missing) {
+  bootstrap::PrivateFolder folder(guardian_.scratch());
+  folder.claim();
+  for (const auto& [name, text] :
+       {std::pair<const char*, const std::string*>{"moves", &moves_},
+        {"secret", &setup_.secret},
+        {"hosts", &setup_.hosts}}) {
+    if (!only_missing || !folder.has(name)) folder.write(name, *text, bootstrap::Flush::no);
+  }
+}
+
+fs::path HostRanks::file_of(Rank rank, const char* ending) const {
+  return guardian_.scratch() / fmt::format("{}.{}", rank, ending);
+}
+
+void HostRanks::obey(const Message& order) {
+  if (order.kind == Kind::start) return start(order);
+  if (order.kind == Kind::signal) return signal(static_cast<int>(order.number));
+  if (order.kind == Kind::move) {
+    moves_ += order.text;
+    return write_files(/*only_missing=*/false);
+  }
+  if (order.kind == Kind::flush) {
+    for (auto& [rank, child] : children_) send_output(rank, child, /*takes_all=*/true);
+    return link_.send(order);
+  }
+  const auto found = children_.find(order.rank);
+  if (found == children_.end() || found->second.number != order.process) return;
+  if (order.kind == Kind::kill) return kill(order.rank);
+  if (order.kind == Kind::receipt) receipt::give(file_of(order.rank, "notes"), order.number != 0);
+  if (order.kind == Kind::room)
+    found->second.streams.at(order.stream).room += static_cast<std::int64_t>(order.number);
+}
+
+Environment HostRanks::variables_of(Rank rank, const Child& child) const {
+  const fs::path& folder = guardian_.scratch();
+  Environment variables = setup_.variables;
+  variables["LANDFALL_RANK"] = std::to_string(rank);
+  variables["LANDFALL_JOB_ID"] = setup_.id_of_ranks();
+  variables[bootstrap::notes_variable] = file_of(rank, "notes");
+  if (child.number > 1) variables["LANDFALL_RESTARTED"] = "1";
+  variables["LANDFALL_LAUNCH"] = fmt::format("{:016x}", setup_.launch);
+  variables["LANDFALL_SECRET_FILE"] = folder / "secret";
+  variables["LANDFALL_HOSTS"] = folder / "hosts";
+  variables[bootstrap::moves_variable] = folder / "moves";
+  if (variables["LANDFALL_SIZE"] != "1") variables[bootstrap::meeting_variable] = folder / "hosts";
+  return variables;
+}
+
+void HostRanks::start(const Message& order) {
+  if (children_.contains(order.rank)) kill(order.rank);
+  Child& child = children_[order.rank];
+  child.number = order.process;
+  if (refusal_ != 0) return report_end(order.rank, {128 + refusal_, refusal_});
+  for (Stream& stream : child.streams) stream.room = static_cast<std::int64_t>(order.number);
+  try {
+    spawn(order.rank, child);
+  } catch (const std::system_error& error) {
+    link_.send({Kind::output, order.rank, child.number, /*stream=*/1, 0,
+                fmt::format("landfall: {}\n", error.what())});
+    report_end(order.rank, {cannot_start});
+  }
+}
+
+void HostRanks::spawn(Rank rank, Child& child) {
+  for (const char* ending : {"notes", "notes.stage", "out"}) fs::remove(file_of(rank, ending));
+  std::array<os::Descriptor, 2> childs_ends;
+  for (std::size_t stream = 0; stream < childs_ends.size(); ++stream) {
+    Pipe pipe = Pipe::open();
+    ::fcntl(pipe.reading.get(), F_SETFL, O_NONBLOCK);
+    poller_.add(pipe.reading.get());
+    child.streams.at(stream).pipe = std::move(pipe.reading);
+    childs_ends.at(stream) = std::move(pipe.writing);
+  }
+  // By this, a rank that wants a receipt tells that its output leads here.
+  std::error_code lacks_proc;
+  const fs::path own = "/proc" / fs::read_symlink("/proc/self", lacks_proc);
+  fs::create_symlink(own / "fd" / std::to_string(child.streams[0].pipe.get()), file_of(rank, "out"));
+  child.process.emplace(ProcessSpec{.command = setup_.command,
+                                    .environment = variables_of(rank, child),
+                                    .registry = guardian_.registry(),
+                                    .pid_variable = bootstrap::pid_variable,
+                                    .open_outputs = {childs_ends[0].get(), childs_ends[1].get()},
+                                    .has_own_session = true});
+}
+
+void HostRanks::send_output(Rank rank, Child& child, bool takes_all) {
+  for (std::uint32_t index = 0; index < child.streams.size(); ++index) {
+    Stream& stream = child.streams.at(index);
+    int unread = 0;
+    if (stream.pipe) ::ioctl(stream.pipe.get(), FIONREAD, &unread);
+    for (std::int64_t left = takes_all ? unread : std::min<std::int64_t>(unread, stream.room);
+         left > 0;) {
+      std::string bytes(std::min(left, bytes_a_message), '\0');
+      const ssize_t count = ::read(stream.pipe.get(), bytes.data(), bytes.size());
+      if (count <= 0) break;
+      bytes.resize(count);
+      left -= count;
+      stream.room -= count;
+      link_.send({Kind::output, rank, child.number, index, 0, std::move(bytes)});
+    }
+  }
+}
+
+void HostRanks::kill(Rank rank) {
+  // One that the kernel holds must not hold up the agent, so it is not waited for.
+  Process& process = children_.at(rank).process.value();
+  process.signal(SIGKILL);
+  const std::optional<Exit> exit = process.wait_for(std::chrono::milliseconds(500));
+  if (!exit) process.let_go();
+  report_end(rank, exit.value_or(Exit{128 + SIGKILL, SIGKILL}));
+}
+
+void HostRanks::report_end(Rank rank, const Exit& exit) {
+  Child& child = children_.at(rank);
+  send_output(rank, child, /*takes_all=*/true);
+  for (const std::uint32_t stream : {0, 1}) link_.send({Kind::output, rank, child.number, stream});
+  link_.send({Kind::ended, rank, child.number, static_cast<std::uint32_t>(exit.signal),
+              static_cast<std::uint64_t>(exit.code), contents_of(file_of(rank, "notes"))});
+  children_.erase(rank);
+}
+
+void HostRanks::look_after() {
+  for (auto next = children_.begin(); next != children_.end();) {
+    auto& [rank, child] = *next++;
+    Process& process = child.process.value();
+    if (const std::optional<Exit> exit = process.wait_for({})) {
+      report_end(Rank{rank}, *exit);
+      continue;
+    }
+    send_output(rank, child, /*takes_all=*/false);
+    if (!child.stop_watch.is_due()) continue;
+    const auto stop = child.stop_watch.look(process.pid(), file_of(rank, "notes"));
+    const std::uint64_t word = stop ? stop->count() + 1 : 0;
+    if (std::exchange(child.told_stop, word) != word)
+      link_.send({Kind::stopped, rank, child.number, 0, word});
+  }
+  if (Clock::now() < next_mending_) return;
+  next_mending_ = Clock::now() + mending_period;
+  try {
+    write_files(/*only_missing=*/true);
+  } catch (const Exception&) {  // NOLINT(bugprone-empty-catch): the next look tries again.
+  }
+}
+
+void HostRanks::signal(int signal_number) const {
+  for (const auto& [rank, child] : children_) child.process.value().signal(signal_number);
+}
+
+void HostRanks::end_all() {
+  // All at once, so that no rank lives to report the loss of another.
+  signal(SIGKILL);
+  while (!children_.empty()) kill(children_.begin()->first);
+}
+
+}  // namespace landfall::launch

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+
+#include "launch/agent_setup.hpp"
+#include "launch/guardian.hpp"
+#include "launch/link.hpp"
+#include "launch/process_tree.hpp"
+
+namespace landfall::launch {
+
+/// An agent's children, and the files by which they find their job. None outlives the agent.
+class HostRanks {
+ public:
+  /// The arguments must outlive this object. It reports over `link`.
+  HostRanks(const AgentSetup& setup, Link& link, const Poller& poller);
+
+  /// For the messages from `start` to `flush`.
+  void obey(const Message& order);
+  /// Passes on output, and reports the processes that have stopped or ended.
+  void look_after();
+  void signal(int signal_number) const;
+  /// Kills them all, and reports that.
+  void end_all();
+  /// From now on, a process that is to start counts as ended by this signal.
+  void refuse_more(int signal_number) { refusal_ = signal_number; }
+  [[nodiscard]] bool is_empty() const { return children_.empty(); }
+
+ private:
+  struct Stream {
+    os::Descriptor pipe{};
+    std::int64_t room = 0;  ///< For so many more bytes in the supervisor's memory.
+  };
+
+  struct Child {
+    std::uint32_t number = 0;
+    std::array<Stream, 2> streams{};
+    std::optional<Process> process{};
+    StopWatch stop_watch{};
+    std::uint64_t told_stop = 0;
+  };
+
+  void start(const Message& order);
+  void spawn(Rank rank, Child& child);
+  [[nodiscard]] Environment variables_of(Rank rank, const Child& child) const;
+  /// With `takes_all`, it ignores the room, and so sends all that is in the pipes.
+  void send_output(Rank rank, Child& child, bool takes_all);
+  void kill(Rank rank);
+  void report_end(Rank rank, const Exit& exit);
+  void write_files(bool only_missing);
+  [[nodiscard]] std::filesystem::path file_of(Rank rank, const char* ending) const;
+
+  const AgentSetup& setup_;
+  Link& link_;
+  const Poller& poller_;
+  Guardian guardian_{{}};
+  std::string moves_;
+  Clock::time_point next_mending_{};
+  int refusal_ = 0;
+  std::map<Rank, Child> children_;
+};
+
+}  // namespace landfall::launch

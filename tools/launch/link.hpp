@@ -1,0 +1,126 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "landfall/types.hpp"
+#include "os/descriptor.hpp"
+
+// What an agent and its supervisor say to each other. docs/design/agents.md has the reasons.
+namespace landfall::launch {
+
+struct Message {
+  enum class Kind : std::uint32_t {
+    // These belong to one carrier, and are not repeated on the next.
+    pulse,    ///< Says only what the sender has sent and received.
+    ready,    ///< An agent that ssh has started waits for `setup`, and no terminal would echo it.
+    setup,    ///< The text is an `AgentSetup`.
+    hello,    ///< The text is a `Hello`. The link goes on over this carrier.
+    welcome,  ///< `number` names the launch.
+    busy,     ///< Another agent is still heard in that place.
+    refusal,  ///< The text says why. The agent ends, with its ranks.
+
+    // To an agent.
+    start,        ///< `process` counts the rank's processes from 1. `number` is its window.
+    kill,         ///< That process.
+    signal,       ///< `number` goes to all of the agent's ranks.
+    move,         ///< The text is a line for `bootstrap::Moves`.
+    room,         ///< So many bytes of that stream have been printed.
+    receipt,      ///< `number` says whether all of the rank's output has been written.
+    flush,        ///< The agent sends what its ranks have written so far, and then repeats this.
+    start_agent,  ///< In the place `rank`, as the attempt `process`.
+    over,         ///< The job has ended with the status `number`.
+
+    // From an agent.
+    output,     ///< Of that process and stream. An empty text ends it.
+    stopped,    ///< `number` is that of `Ranks::stop_of` plus one, or 0 if the process runs again.
+    ended,      ///< `number` is the exit code, `stream` the signal, and the text has its notes.
+    unreached,  ///< The command for `start_agent` has ended.
+    leaving,    ///< The agent has been told to end, and starts no more processes.
+  };
+
+  Kind kind = Kind::pulse;
+  Rank rank = 0;
+  std::uint32_t process = 0;
+  std::uint32_t stream = 0;
+  std::uint64_t number = 0;
+  std::string text{};
+  // `Link` sets these.
+  std::uint64_t sent = 0;
+  std::uint64_t received = 0;
+};
+
+/// Wakes a loop when one of its descriptors has changed. The loop must then use that until it would
+/// block, or come back to it unasked.
+class Poller {
+ public:
+  Poller();
+
+  void add(int file, std::uint64_t key = 0) const;
+  /// It is readable while `take` has something to give.
+  [[nodiscard]] int signal() const { return epoll_.get(); }
+  [[nodiscard]] std::vector<std::uint64_t> take() const;
+
+ private:
+  os::Descriptor epoll_;
+};
+
+/// A TCP connection, or the standard streams of ssh. A message is a line of text, so it passes a
+/// terminal, and whatever else a login prints can be told from it. Nothing here waits.
+class Carrier {
+ public:
+  using TextHandler = std::function<void(std::string_view line)>;
+
+  /// Without an `output`, it writes to `input`. If that is no socket, SIGPIPE must be kept away.
+  explicit Carrier(os::Descriptor input, os::Descriptor output = {});
+
+  static std::string line_of(const Message& message);
+
+  void watch(const Poller& poller, std::uint64_t key = 0) const;
+  void send(const Message& message);
+  /// Writes what waits, and reads what has come. Returns how many bytes that was.
+  std::size_t work(const std::function<void(const Message&)>& on_message,
+                   const TextHandler& on_text = {});
+  void close();
+  [[nodiscard]] bool is_closed() const { return !input_; }
+
+ private:
+  void write();
+
+  os::Descriptor input_;
+  os::Descriptor output_;
+  std::string received_;
+  std::string unsent_;
+};
+
+/// Delivers each message once and in order, over one carrier after another.
+class Link {
+ public:
+  /// From now on it uses this one, and repeats what has not been confirmed.
+  void attach(std::shared_ptr<Carrier> carrier);
+  void send(Message message);
+  void send_pulse();
+  /// Whether the message is the next, and so is to be acted on. A gap closes the carrier.
+  bool accept(const Message& message);
+
+  [[nodiscard]] const std::shared_ptr<Carrier>& carrier() const { return carrier_; }
+  [[nodiscard]] bool is_open() const { return carrier_ && !carrier_->is_closed(); }
+  [[nodiscard]] bool is_all_confirmed() const { return unconfirmed_.empty(); }
+  [[nodiscard]] bool owes_a_confirmation() const { return confirmed_ < received_; }
+
+ private:
+  void transmit(Message& message);
+
+  std::shared_ptr<Carrier> carrier_;
+  std::deque<Message> unconfirmed_;
+  std::uint64_t sent_ = 0;
+  std::uint64_t received_ = 0;
+  std::uint64_t confirmed_ = 0;
+};
+
+}  // namespace landfall::launch

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <chrono>
+#include <filesystem>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "landfall/types.hpp"
+
+// What /proc says of a rank's processes. That of another namespace says nothing.
+namespace landfall::launch {
+
+/// The process groups in these POSIX sessions.
+std::set<pid_t> groups_in(const std::set<pid_t>& sessions);
+
+/// Empty unless a signal keeps a task's `shell` from ending, by having stopped its child, or a
+/// descendant that has a node or has `joined`. The text changes whenever that process has run.
+std::string stop_that_holds(pid_t shell, pid_t joined);
+
+/// Tells a rank's parent whether a signal keeps it stopped.
+///
+/// That is so if the signal has stopped the parent's child, or a descendant that has or had a node.
+/// A script that works may keep another child stopped, so that counts only while the script has no
+/// other child, and does not run. Nor is a process stopped that gets to run between two looks.
+class StopWatch {
+ public:
+  static constexpr std::chrono::milliseconds period{500};
+
+  [[nodiscard]] bool is_due() const { return Clock::now() >= next_look_; }
+  /// As `Ranks::stop_of`. It looks once in each `period` at most.
+  std::optional<std::chrono::milliseconds> look(pid_t child, const std::filesystem::path& notes);
+
+ private:
+  Clock::time_point next_look_{};
+  std::string last_stop_;
+  std::optional<std::chrono::milliseconds> verdict_;
+};
+
+}  // namespace landfall::launch

@@ -1,0 +1,217 @@
+#include "launch/remote_ranks.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "launch/remote_folder.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using Kind = Message::Kind;
+
+/// Of one stream of a rank, so much may wait here to be printed.
+std::uint64_t window_for(Rank size) {
+  return std::clamp<std::uint64_t>((128 << 20) / size, 4 << 10, 256 << 10);
+}
+
+/// More than pulses and the ends of a few ranks would take.
+constexpr std::uint64_t bytes_of_output = 4096;
+
+}  // namespace
+
+RemoteRanks::RemoteRanks(Agents::Plan plan, const std::vector<Berth>& berths,
+                         std::deque<Berth> spares)
+    : ranks_(berths.begin(), berths.end()),
+      spares_(std::move(spares)),
+      hosts_(plan.places),
+      agents_(std::move(plan),
+              {.on_link =
+                   [this](Place place) {
+                     hosts_[place].is_leaving = false;
+                     if (!moves_.empty()) agents_.send(place, {.kind = Kind::move, .text = moves_});
+                   },
+               .on_message = std::bind_front(&RemoteRanks::take, this),
+               .on_loss = std::bind_front(&RemoteRanks::lose, this),
+               .on_text =
+                   [this](Place place, std::size_t stream, std::string_view line) {
+                     printers_.at(stream).print(fmt::format("{}{}\n", hosts_[place].label, line));
+                   }}) {}
+
+std::vector<HostSlot> RemoteRanks::slots() const {
+  std::vector<HostSlot> slots;
+  slots.reserve(size());
+  for (const State& rank : ranks_) slots.push_back(rank.berth.slot);
+  return slots;
+}
+
+void RemoteRanks::restart(Rank rank) {
+  const std::scoped_lock lock(agents_.mutex());
+  State& state = ranks_.at(rank);
+  const Place place = state.berth.place;
+  Host& host = hosts_[place];
+  if (host.running.empty()) host.label = fmt::format("[{}] ", rank);
+  host.name = state.berth.slot.host;
+  agents_.summon(place);
+  state = {state.berth, state.process + 1};
+  host.running.insert(rank);
+  excuse(rank);
+  agents_.send(place, {Kind::start, rank, state.process, 0, window_for(size())});
+}
+
+std::optional<Ending> RemoteRanks::ending_of(Rank rank) {
+  const std::scoped_lock lock(agents_.mutex());
+  return ranks_[rank].ending;
+}
+
+std::optional<std::chrono::milliseconds> RemoteRanks::stop_of(Rank rank) {
+  const std::scoped_lock lock(agents_.mutex());
+  const State& state = ranks_[rank];
+  return agents_.silence_of(state.berth.place) < longest_lull ? state.stop : std::nullopt;
+}
+
+void RemoteRanks::kill(Rank rank) {
+  const std::scoped_lock lock(agents_.mutex());
+  excuse(rank);
+  agents_.send(ranks_[rank].berth.place, {Kind::kill, rank, ranks_[rank].process});
+}
+
+void RemoteRanks::pass_on(int signal_number, bool ends_the_job) {
+  const std::scoped_lock lock(agents_.mutex());
+  agents_.send_to_all({.kind = Kind::signal, .number = static_cast<std::uint64_t>(signal_number)});
+  for (Place place = 0; ends_the_job && place < hosts_.size(); ++place) {
+    Host& host = hosts_[place];
+    // After SIGKILL, a host is waited for only as long as it has output to bring.
+    const std::uint64_t heard = agents_.heard_from(place);
+    const bool is_spent = host.heard_at_kill && heard < *host.heard_at_kill + bytes_of_output;
+    if (signal_number == SIGKILL) host.heard_at_kill = heard;
+    const bool is_awaited = agents_.is_awaited(place);
+    if (!is_awaited && !is_spent) continue;
+    for (const Rank rank : std::set(host.running)) end({rank, {128 + signal_number, signal_number}});
+    if (is_awaited) agents_.give_up(place, {}, {});
+  }
+}
+
+bool RemoteRanks::is_silent(Rank rank) {
+  const std::scoped_lock lock(agents_.mutex());
+  const Place place = ranks_[rank].berth.place;
+  return 2 * agents_.silence_of(place) > std::chrono::seconds(agents_.setup().patience);
+}
+
+/// The keeper has retired a process that is stopped, or a new agent has come in place of a lost one.
+bool RemoteRanks::is_host_well(const Ending& ending) {
+  if (ending.cause == Ending::Cause::retired) return stop_of(ending.rank).has_value();
+  const std::scoped_lock lock(agents_.mutex());
+  return ending.cause == Ending::Cause::host_lost &&
+         agents_.is_present(ranks_[ending.rank].berth.place);
+}
+
+bool RemoteRanks::can_restart(Rank rank) {
+  const std::scoped_lock lock(agents_.mutex());
+  return !hosts_[ranks_[rank].berth.place].is_leaving;
+}
+
+std::optional<std::string> RemoteRanks::move(Rank rank, bool is_host_lost) {
+  const std::scoped_lock lock(agents_.mutex());
+  Berth& berth = ranks_[rank].berth;
+  // The lost host may be a spare that has other slots.
+  if (is_host_lost)
+    std::erase_if(spares_, [&](const Berth& spare) { return spare.slot.host == berth.slot.host; });
+  const auto spare = std::ranges::find_if(spares_, [this](const Berth& each) {
+    return !hosts_[each.place].is_leaving &&
+           (agents_.starts_agent_in(each.place) ||
+            (agents_.is_present(each.place) && agents_.silence_of(each.place) < longest_lull));
+  });
+  if (spare == spares_.end()) return std::nullopt;
+  hosts_[berth.place].running.erase(rank);
+  berth = *spare;
+  spares_.erase(spare);
+  const std::string line = fmt::format("{} {}", rank, as_hosts_file({&berth.slot, 1}));
+  moves_ += line;
+  agents_.send_to_all({.kind = Kind::move, .text = line});
+  return berth.slot.host;
+}
+
+bool RemoteRanks::may_finish(const membership::Job& stage) {
+  const std::scoped_lock lock(agents_.mutex());
+  const auto [entry, is_new] = flushes_.try_emplace({stage.stage(), stage.view().number});
+  Flush& flush = entry->second;
+  if (!is_new) return flush.awaited.empty();
+  flush.number = flushes_.size();
+  agents_.send_to_all({.kind = Kind::flush, .number = flush.number});
+  for (const wire::Member& member : stage.view().places) {
+    if (member.is_vacancy() || member.rank >= size()) continue;
+    // A rank whose agent is lost is about to be retired, and its view then commits nothing.
+    const std::optional<Ending>& ending = ranks_[member.rank].ending;
+    if (!ending || ending->cause == Ending::Cause::host_lost) flush.awaited.insert(member.rank);
+  }
+  return flush.awaited.empty();
+}
+
+void RemoteRanks::excuse(Rank rank) {
+  for (auto& [view, flush] : flushes_) flush.awaited.erase(rank);
+}
+
+void RemoteRanks::take(Place place, const Message& message) {
+  Host& host = hosts_[place];
+  if (message.kind == Kind::leaving) host.is_leaving = true;
+  if (message.kind == Kind::output && message.stream < printers_.size()) print(place, message);
+  if (message.kind == Kind::flush) {
+    for (auto& [view, flush] : flushes_) {
+      if (flush.number > message.number) continue;
+      for (const Rank rank : host.running) flush.awaited.erase(rank);
+    }
+  }
+  if (!host.running.contains(message.rank) || ranks_[message.rank].process != message.process)
+    return;
+  if (message.kind == Kind::stopped) {
+    ranks_[message.rank].stop.reset();
+    if (message.number > 0) ranks_[message.rank].stop.emplace(message.number - 1);
+  } else if (message.kind == Kind::ended) {
+    excuse(message.rank);
+    end({.rank = message.rank,
+         .exit = {static_cast<int>(message.number), static_cast<int>(message.stream)},
+         .notes = bootstrap::Notes::parse(message.text)});
+  }
+}
+
+void RemoteRanks::print(Place place, const Message& output) {
+  auto& all = hosts_[place].lines;
+  const auto lines = all.try_emplace({output.rank, output.process, output.stream},
+                                     fmt::format("[{}] ", output.rank))
+                         .first;
+  Lines::Batch batch = lines->second.add(output.text);
+  if (output.text.empty()) all.erase(lines);
+  Message answer{Kind::room, output.rank, output.process, output.stream, output.text.size()};
+  printers_.at(output.stream)
+      .print(std::move(batch.text),
+             [this, place, answer, wants_receipt = batch.wants_receipt]() mutable {
+               const bool is_written =
+                   wants_receipt && is_all_written(answer.stream == 0 ? stdout : stderr);
+               const std::scoped_lock lock(agents_.mutex());
+               if (answer.number > 0) agents_.send(place, answer);
+               answer.kind = Kind::receipt;
+               answer.number = is_written ? 1 : 0;
+               if (wants_receipt) agents_.send(place, answer);
+             });
+}
+
+void RemoteRanks::lose(Place place, const Exit& exit, const std::string& cause) {
+  Host& host = hosts_[place];
+  for (auto& [stream, lines] : std::exchange(host.lines, {}))
+    printers_.at(std::get<2>(stream)).print(lines.add({}).text);
+  if (!host.running.empty())
+    printers_[1].say(fmt::format("the job lacks its agent on {}: {}", host.name, cause));
+  for (const Rank rank : std::set(host.running)) end({rank, exit, Ending::Cause::host_lost});
+}
+
+void RemoteRanks::end(const Ending& ending) {
+  State& state = ranks_[ending.rank];
+  hosts_[state.berth.place].running.erase(ending.rank);
+  state.ending = ending;
+  ::kill(::getpid(), SIGCHLD);
+}
+
+}  // namespace landfall::launch

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <deque>
+#include <set>
+#include <tuple>
+
+#include "landfall/hosts.hpp"
+#include "launch/agents.hpp"
+#include "launch/ranks.hpp"
+
+namespace landfall::launch {
+
+/// Room for one rank under an agent.
+struct Berth {
+  HostSlot slot;
+  Agents::Place place = 0;
+};
+
+/// The ranks of a job as children of its agents. It prints their output.
+class RemoteRanks final : public Ranks {
+ public:
+  /// `berths` has one for each rank.
+  RemoteRanks(Agents::Plan plan, const std::vector<Berth>& berths, std::deque<Berth> spares);
+  ~RemoteRanks() override { agents_.stop(); }
+
+  [[nodiscard]] Agents& agents() { return agents_; }
+  /// As `Agents::conclude`.
+  int conclude(int status) { return agents_.conclude(status, printers_[1]); }
+  /// Where each rank is now.
+  [[nodiscard]] std::vector<HostSlot> slots() const;
+
+  /// For the keeper, which asks until it is true: whether what the ranks had printed when it first
+  /// asked has come here. After a final commit, nothing could make a result again.
+  bool may_finish(const membership::Job& stage);
+
+  [[nodiscard]] Rank size() const override { return static_cast<Rank>(ranks_.size()); }
+  void restart(Rank rank) override;
+  std::optional<Ending> ending_of(Rank rank) override;
+  std::optional<std::chrono::milliseconds> stop_of(Rank rank) override;
+  void kill(Rank rank) override;
+  void pass_on(int signal_number, bool ends_the_job) override;
+  [[nodiscard]] bool are_remote() const override { return true; }
+  bool is_silent(Rank rank) override;
+  bool is_host_well(const Ending& ending) override;
+  bool can_restart(Rank rank) override;
+  std::optional<std::string> move(Rank rank, bool is_host_lost) override;
+
+ private:
+  using Place = Agents::Place;
+
+  struct State {
+    Berth berth;
+    std::uint32_t process = 0;  ///< Counts them.
+    std::optional<Ending> ending{};
+    std::optional<std::chrono::milliseconds> stop{};
+  };
+
+  struct Host {
+    std::string name{};
+    std::string label{};  ///< Of its first rank, for what ssh has to say.
+    std::set<Rank> running{};
+    /// By rank, process and stream.
+    std::map<std::tuple<Rank, std::uint32_t, std::uint32_t>, Lines> lines{};
+    bool is_leaving = false;
+    std::optional<std::uint64_t> heard_at_kill{};
+  };
+
+  struct Flush {
+    std::uint64_t number = 0;
+    std::set<Rank> awaited{};
+  };
+
+  void take(Place place, const Message& message);
+  void print(Place place, const Message& output);
+  void lose(Place place, const Exit& exit, const std::string& cause);
+  void end(const Ending& ending);
+  /// No final commit waits for the rank's output any longer.
+  void excuse(Rank rank);
+
+  std::vector<State> ranks_;
+  std::deque<Berth> spares_;
+  std::vector<Host> hosts_;
+  std::string moves_;
+  std::map<std::pair<std::uint64_t, std::uint64_t>, Flush> flushes_;  ///< By stage and view.
+  Agents agents_;
+  /// Each stream has its own, so that errors appear while nobody reads the output.
+  std::array<Printer, 2> printers_{Printer(stdout), Printer(stderr)};
+};
+
+}  // namespace landfall::launch

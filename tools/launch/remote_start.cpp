@@ -1,0 +1,61 @@
+#include "launch/remote_start.hpp"
+
+#include <poll.h>
+#include <termios.h>
+
+#include <utility>
+
+#include "launch/input_socket.hpp"
+
+namespace landfall::launch {
+
+RemoteStart::RemoteStart(const AgentSetup& setup, const Poller& poller, std::uint64_t key,
+                         int registry)
+    : setup_(setup.encode()) {
+  InputSocket input = InputSocket::open();
+  Pipe output = Pipe::open();
+  Pipe errors = Pipe::open();
+  process_.emplace(ProcessSpec{.command = setup.command_for(setup.place),
+                               .input = input.childs.get(),
+                               .registry = registry,
+                               .open_outputs = {output.writing.get(), errors.writing.get()}});
+  carrier_ = std::make_shared<Carrier>(std::move(output.reading), std::move(input.ours));
+  errors_.emplace(std::move(errors.reading));
+  carrier_->watch(poller, key);
+  errors_->watch(poller, key);
+}
+
+std::size_t RemoteStart::work(const Handlers& handlers) {
+  const auto take = [&](const Message& message) {
+    if (message.kind != Message::Kind::ready) return handlers.on_message(message);
+    if (!setup_.empty())
+      carrier_->send({.kind = Message::Kind::setup, .text = std::exchange(setup_, {})});
+  };
+  errors_->work(take, handlers.on_errors);
+  return carrier_->work(take, handlers.on_output);
+}
+
+AgentSetup receive_setup(Carrier& carrier) {
+  // A terminal, as from `ssh -tt`, would echo the secret and cut long lines.
+  if (termios mode{}; ::tcgetattr(STDIN_FILENO, &mode) == 0) {
+    ::cfmakeraw(&mode);
+    ::tcsetattr(STDIN_FILENO, TCSANOW, &mode);
+  }
+  // The command on the way may hold back either stream.
+  const Message ready{.kind = Message::Kind::ready};
+  const std::string line = Carrier::line_of(ready);
+  std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
+  carrier.send(ready);
+  std::optional<AgentSetup> setup;
+  while (!setup) {
+    if (carrier.is_closed()) throw std::runtime_error("the launcher has given this agent no job");
+    pollfd input{.fd = STDIN_FILENO, .events = POLLIN, .revents = 0};
+    ::poll(&input, 1, -1);
+    carrier.work([&](const Message& message) {
+      if (message.kind == Message::Kind::setup) setup = AgentSetup::decode(message.text);
+    });
+  }
+  return *setup;
+}
+
+}  // namespace landfall::launch
