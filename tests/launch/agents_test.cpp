@@ -56,28 +56,39 @@ TEST_F(HeavyHostAgents, CarryFortyRanksOfAHostOnOneConnection) {
 TEST_F(HostAgents, StartEachOtherInATreeAndComeFromHereIfAParentCannotReachThem) {
   std::ofstream(file("hosts")) << "a\nb\nc\nd\ne\nf\ng slots=2\n";
   set_rule(R"([ "$HOST" = b ] && [ $1 = f ] && exit 255)");
-  EXPECT_EQ(run(on_hosts({"--fan-out=2", "--", "sh", "-c", "echo $HOST"})), 0) << errors();
+  EXPECT_EQ(run(on_hosts({"--fan-out=2", "--", "sh", "-c", "echo $HOST"}), isolate), 0) << errors();
   EXPECT_THAT(calls(),
               UnorderedElementsAre("here>a", "here>b", "a>c", "a>d", "b>e", "here>f", "c>g"));
   EXPECT_THAT(output(), UnorderedElementsAre("[0] a", "[1] b", "[2] c", "[3] d", "[4] e", "[5] f",
                                              "[6] g", "[7] g"));
 }
 
-TEST_F(HostAgents, FormNoTreeInAJobThatIsToOutliveAHost) {
+/// The ranks below the first host would be restarted if they had gone with it.
+TEST_F(HostAgents, OutliveTheirParentInATree) {
   std::ofstream(file("hosts")) << "a\nb\nc\nd\n";
-  for (const char* recovery : {"--restart", "--min-ranks=2", "--spare-hosts=1"}) {
-    std::filesystem::remove(file("calls"));
-    EXPECT_EQ(run(on_hosts({"--fan-out=2", recovery, "-n", "3", "--", "true"})), 0) << errors();
-    EXPECT_THAT(calls(), UnorderedElementsAre("here>a", "here>b", "here>c"));
-  }
+  const char* rank = R"(echo $HOST $LANDFALL_RESTARTED
+      [ "$LANDFALL_RESTARTED" ] && exec touch "$WORK/over"
+      [ $HOST = a ] && { until [ $(wc -l <"$WORK/out") = 4 ]; do sleep 0.1; done; kill -9 $PPID; }
+      until [ -e "$WORK/over" ]; do sleep 0.1; done)";
+  EXPECT_EQ(run(on_hosts({"--fan-out=2", "--restart", "--", "sh", "-c", rank}), isolate), 0)
+      << errors();
+  EXPECT_THAT(calls(), UnorderedElementsAre("here>a", "here>b", "a>c", "a>d", "here>a"));
+  EXPECT_THAT(output(), UnorderedElementsAre("[0] a", "[1] b", "[2] c", "[3] d", "[0] a 1"));
+  expect_nothing_left();
 }
 
-TEST_F(HostAgents, AreNotNeededOnAHost) {
-  std::ofstream(file("hosts")) << "a slots=2\nb slots=2\nc slots=2\n";
-  set_rule(R"([ $1 = a ] && case $line in *' agent '*) line=no-such-command;; esac)");
-  EXPECT_EQ(run(on_hosts({"--fan-out=2", "--", "sh", "-c", "echo $HOST"})), 0) << errors();
-  EXPECT_THAT(calls(), UnorderedElementsAre("here>a", "here>a", "here>a", "here>b", "here>c"));
-  EXPECT_THAT(output(), UnorderedElementsAre("[0] a", "[1] a", "[2] b", "[3] b", "[4] c", "[5] c"));
+TEST_F(HostAgents, ThatCannotCallTheLauncherAreStartedFromThere) {
+  std::ofstream(file("hosts")) << "a\nb\nc\n";
+  set_rule(R"([ $1 = c ] && [ "$HOST" ] && export line &&
+      exec unshare --map-root-user --net sh -c '/sbin/ip link set lo up && exec sh -c "$line"')");
+  EXPECT_EQ(run(on_hosts({"--fan-out=2", "--", "sh", "-c", "echo $HOST"}), isolate), 0) << errors();
+  EXPECT_THAT(output(), UnorderedElementsAre("[0] a", "[1] b", "[2] c"));
+}
+
+TEST_F(HostAgents, SayThatAHostLacksTheCommand) {
+  set_rule(R"(line=$(echo "$line" | sed 's/landfall;/no-such-command;/; s/[^ ]*$/none/'))");
+  EXPECT_EQ(run(on_hosts({"-n", "1", "--", "true"})), 127);
+  EXPECT_THAT(errors(), HasSubstr("[0] landfall: this host lacks the landfall command"));
 }
 
 TEST_F(HostAgents, ShowWhyAHostCannotBeReached) {
@@ -89,7 +100,7 @@ TEST_F(HostAgents, ShowWhyAHostCannotBeReached) {
 TEST_F(HostAgents, PassOnSignalsAndLeaveNothingBehindALauncherThatIsKilled) {
   for (const int signal : {SIGTERM, SIGKILL}) {
     std::filesystem::remove(file("pids"));  // Their numbers may be given out again.
-    start(on_hosts({"--fan-out=2", "--", "sh", "-c", lingering_rank}));
+    start(on_hosts({"--fan-out=2", "--", "sh", "-c", lingering_rank}), isolate);
     ASSERT_TRUE(await_lines(3)) << errors();
     launcher->signal(signal);
     EXPECT_EQ(finish(), 128 + signal);

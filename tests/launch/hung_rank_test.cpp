@@ -30,7 +30,7 @@ TEST_F(RunCommand, ReplacesAStoppedRankThatTheJobHasLost) {
       run({"-n", "2", "--restart", "--stage=only", "--", "sh", "-c", R"("$@"; exit)", "sh",
            this_program(), "--gtest_filter=RunCommand.ReplacesAStoppedRankThatTheJobHasLost"}),
       0);
-  EXPECT_THAT(errors(), HasSubstr("rank 1 does not answer, and the job has lost it"));
+  EXPECT_THAT(errors(), HasSubstr("rank 1 does not answer, since it stays stopped"));
   EXPECT_THAT(errors(), Not(HasSubstr("landfall: rank 0")));
 }
 

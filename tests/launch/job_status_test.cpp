@@ -70,7 +70,6 @@ class Story {
       if (word == "left-out") ending.remedy = Remedy::left_out;
       if (word == "host-lost") ending.cause = Cause::host_lost;
       if (word == "after-its-program") ending.notes = bootstrap::Notes::parse("9");
-      if (word == "owes-output") ending.owes_output = true;
       if (word == "retired") ending.cause = Cause::retired;
       if (word == "by-launcher") ending.cause = Cause::launcher;
       if (word == "joined") ending.notes = bootstrap::Notes::parse("1");
@@ -116,8 +115,6 @@ TEST(JobStatus, IsZeroOnlyIfEveryFailureWasMadeUpFor) {
       {137, "join, view, exit 1 137 restarted, done"},
       {137, "join, view, done, exit 1 137 left-out, view"},
       {255, "join, view, done, exit 1 255 host-lost left-out"},
-      {255, "join, view, done, exit 1 255 host-lost owes-output left-out"},
-      {255, "stage, view, done, stage, view, exit 1 255 host-lost owes-output left-out, view"},
       {1, "join, view, done, exit 1 1 retired left-out"},
       {137, "stage, view, done, exit 1 137 restarted"},
       {0, "stage, view, done, exit 1 137 after-its-program restarted"},

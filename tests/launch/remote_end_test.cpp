@@ -32,11 +32,9 @@ TEST_F(RemoteEnd, IsSeenWhileNobodyReadsTheOutput) {
   expect_nothing_left();
 }
 
-/// Like ssh, this stand-in takes megabytes from a rank, and exits once it has passed them on.
+/// More waits than the launcher has room for, so the rest is in the rank's pipe when that ends.
 TEST_F(RemoteEnd, LosesNoneOfTheOutputThatWaits) {
-  std::ofstream(file("remote")) << R"(code=$(mktemp -p "$WORK")
-      { sh -c "$2"; echo $? >"$code"; } | dd obs=4M status=none; exit $(cat "$code"))";
-  const char* rank = R"(mkdir "$WORK/first" 2>/dev/null && { seq 200000; printf half; exit 3; }
+  const char* rank = R"(mkdir "$WORK/first" 2>/dev/null && { seq 50000; printf half; exit 3; }
                         echo again; touch "$WORK/replaced")";
   start(on_hosts({"-n", "1", "--restart", "--", "sh", "-c", rank}), paused_reader);
   EXPECT_TRUE(appears("replaced"));
@@ -46,7 +44,7 @@ TEST_F(RemoteEnd, LosesNoneOfTheOutputThatWaits) {
   const std::string notice = "landfall: rank 0 exited with code 3; restarting it (9 restarts left)";
   EXPECT_EQ(std::erase(lines, notice), 1);
   std::vector<std::string> expected;
-  for (int number = 1; number <= 200'000; ++number)
+  for (int number = 1; number <= 50'000; ++number)
     expected.push_back("[0] " + std::to_string(number));
   expected.insert(expected.end(), {"[0] half", "[0] again"});
   EXPECT_EQ(lines, expected);
@@ -55,8 +53,7 @@ TEST_F(RemoteEnd, LosesNoneOfTheOutputThatWaits) {
 TEST_F(RemoteEnd, IsNotAssumedOfARankThatWaitsToPrint) {
   const char* rank = R"(seq 200000; touch "$WORK/printed")";
   start(on_hosts({"-n", "1", "--", "sh", "-c", rank}), paused_reader);
-  EXPECT_TRUE(eventually([&] { return lines_of(contents_of(file("calls"))).size() == 2; }));
-  std::this_thread::sleep_for(1s);
+  std::this_thread::sleep_for(4s);
   EXPECT_FALSE(exists(file("printed")));
   resume_reader();
   EXPECT_EQ(finish(), 0);
@@ -67,7 +64,7 @@ TEST_F(RemoteEnd, IsNotAssumedOfARankThatWaitsToPrint) {
 TEST_F(RemoteEnd, IsSeenAlthoughSshLingers) {
   std::ofstream(file("remote")) << R"(echo $$ >>"$WORK/pids"; sh -c "$2"; code=$?
       until [ -e "$WORK/over" ]; do sleep 0.05; done; exit $code)";
-  // The first process takes its keeper along. The second needs the first one's ssh alive.
+  // The first process kills its whole group. The second needs the first one's ssh alive.
   const char* rank = R"(mkdir "$WORK/first" 2>/dev/null && kill -s KILL 0
                         sleep 2.5; kill -s 0 $(head -1 "$WORK/pids") && echo alive
                         touch "$WORK/over"; exit 7)";
@@ -75,19 +72,18 @@ TEST_F(RemoteEnd, IsSeenAlthoughSshLingers) {
             7)
       << errors();
   EXPECT_THAT(output(), ElementsAre("[0] alive"));
-  EXPECT_THAT(errors(), HasSubstr("rank 0 exited with code 137; restarting"));
-  EXPECT_THAT(errors(), Not(HasSubstr("landfall-end")));
+  EXPECT_THAT(errors(), HasSubstr("rank 0 was ended by SIGKILL; restarting"));
+  EXPECT_THAT(errors(), Not(HasSubstr("landfall-agent")));
   expect_nothing_left();
 }
 
-/// The stand-in is killed, and the process that it has left says farewell after the restart began.
-TEST_F(RemoteEnd, OfAnEarlierProcessIsNotTakenForItsRestarts) {
-  std::ofstream(file("remote")) << R"(echo $$ >"$WORK/proxy"; exec setsid --wait sh -c "$2")";
-  const char* rank = R"(mkdir "$WORK/first" 2>/dev/null || exec sleep 3
-                        kill -s KILL $(cat "$WORK/proxy"); sleep 300)";
-  EXPECT_EQ(run(on_hosts({"-n", "1", "--restart", "--max-restarts", "1", "--", "sh", "-c", rank})),
-            0)
-      << errors();
+/// The stand-in carries both streams, and is killed with them.
+TEST_F(RemoteEnd, IsNotThatOfItsSsh) {
+  std::ofstream(file("remote")) << R"(echo $$ >"$WORK/proxy"; setsid --wait sh -c "$2" | cat)";
+  const char* rank = R"(echo before; kill -s KILL -- -$(cat "$WORK/proxy"); sleep 5; echo after)";
+  EXPECT_EQ(run(on_hosts({"-n", "1", "--", "sh", "-c", rank}), isolate), 0) << errors();
+  EXPECT_THAT(output(), ElementsAre("[0] before", "[0] after"));
+  expect_nothing_left();
 }
 
 TEST_F(RemoteEnd, LeavesTheCommandTimeForWorkOfItsOwnAndHeedsItsCode) {
@@ -97,9 +93,22 @@ TEST_F(RemoteEnd, LeavesTheCommandTimeForWorkOfItsOwnAndHeedsItsCode) {
 }
 
 TEST_F(RemoteEnd, LeavesNoLineBehindATerminal) {
-  std::ofstream(file("remote")) << R"(sh -c "$2" 2>&1 | sed 's/$/\r/')";
+  std::ofstream(file("remote")) << R"(sh -c "$2" 2>&1 | sed -u 's/$/\r/')";
   EXPECT_EQ(run(on_hosts({"-n", "1", "--", "echo", "hello"})), 0);
-  EXPECT_THAT(output(), ElementsAre("[0] hello\r"));
+  EXPECT_THAT(output(), ElementsAre("[0] hello"));
+}
+
+TEST_F(RemoteEnd, TakesAlongEveryGroupOfItsSession) {
+  const char* rank = R"(set -m; sleep 300 & echo $! >>"$WORK/pids")";
+  EXPECT_EQ(run(on_hosts({"-n", "1", "--", "bash", "-c", rank})), 0) << errors();
+  expect_nothing_left();
+}
+
+TEST_F(RemoteEnd, ComesWithThatOfItsAgent) {
+  const char* rank = R"(set -m; sleep 300 & printf '%s\n' $! $$ >>"$WORK/pids"; kill -9 $PPID; wait)";
+  EXPECT_EQ(run(on_hosts({"-n", "1", "--", "bash", "-c", rank})), 255) << errors();
+  EXPECT_THAT(errors(), HasSubstr("lacks its agent on 127.0.0.2"));
+  expect_nothing_left();
 }
 
 }  // namespace

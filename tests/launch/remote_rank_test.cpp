@@ -6,8 +6,6 @@
 #include <future>
 
 #include "landfall/landfall.hpp"
-#include "launch/keeper.hpp"
-#include "launch/rank_set.hpp"
 #include "tests/launch/run_on_hosts.hpp"
 
 namespace landfall::launch {
@@ -46,7 +44,6 @@ class RemoteRank : public RunOnHosts {
     std::promise<void> replaced;
     const Node node = Node::join(options, queue);
     record(node);
-    // Its keeper stops too.
     if (node.rank() == 1) return is_first ? ::kill(0, SIGSTOP) : 0;
     node.on_peer_event([&](const PeerEvent& event) {
       if (event.kind == PeerEvent::Kind::ready) replaced.set_value();
@@ -72,7 +69,7 @@ class RemoteRank : public RunOnHosts {
 TEST_F(RemoteRank, ThatHasStoppedIsReplaced) {
   EXPECT_EQ(run_ranks({"-n", "2", "--restart", "--"}, stop_rank_1), 0) << errors();
   EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0", "1.1"));
-  EXPECT_THAT(errors(), HasSubstr("[1] landfall: ended this rank, which was stopped"));
+  EXPECT_THAT(errors(), HasSubstr("rank 1 does not answer, since it stays stopped"));
   EXPECT_THAT(errors(), Not(HasSubstr("landfall: rank 0")));
 }
 
@@ -88,78 +85,6 @@ TEST_F(RemoteRank, IsReplacedOnALoneHostThatKnowsItsNameAsLoopbackAndNamesAnothe
           mount --bind "$WORK/names-here" /etc/hosts && exec "$@"' sh "$@")";
   EXPECT_EQ(run_ranks({"--restart", "--"}, stop_rank_1, networks), 0) << errors();
   EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0", "1.1"));
-}
-
-/// As one behind a bad link, or beside a stopped leftover, which both look stopped from afar.
-TEST_F(RemoteRank, ThatRunsIsSparedWhenTheLauncherSuspectsIt) {
-  const Guardian guardian({});
-  RankSet ranks(2, Output::captured, guardian);
-  const auto start = [&](Rank rank, const char* script) {
-    ranks.start(rank, {.command = keeper::around({"sh", "-c", script}),
-                       .environment = {{"LANDFALL_RANK", std::to_string(rank)},
-                                       {"TMPDIR", guardian.scratch()}},
-                       .remote_input = keeper::input("secret", "hosts")});
-    return eventually([&] { return contents_of(ranks.output_file(rank)) == "up\n"; });
-  };
-  ASSERT_TRUE(start(0, "trap 'exit 7' USR1; echo up; while :; do sleep 0.05; done"));
-  ASSERT_TRUE(start(1, "echo up; kill -s STOP $$"));
-  EXPECT_TRUE(eventually([&] {
-    for (const Rank rank : {0, 1}) ranks.end_if_stopped(rank);
-    return ranks.process(1).wait_for(100ms).has_value();
-  }));
-  ranks.pass_on(SIGUSR1);
-  EXPECT_EQ(ranks.process(0).wait().code, 7);
-}
-
-/// The first keeper's input stays open, as when its host has not seen the connection fail.
-TEST_F(RemoteRank, ThatOutlivesItsConnectionEndsWhenItIsRestarted) {
-  const Guardian guardian({});
-  RankSet ranks(3, Output::captured, guardian);
-  const auto start = [&](Rank slot, const char* rank, const char* script) {
-    ranks.start(slot, {.command = keeper::around({"sh", "-c", script}),
-                       .environment = {{"LANDFALL_LAUNCH", "7"},
-                                       {"LANDFALL_RANK", rank},
-                                       {"TMPDIR", guardian.scratch()}},
-                       .remote_input = keeper::input("secret", "hosts")});
-    eventually([&] { return contents_of(ranks.output_file(slot)).ends_with('\n'); });
-    return std::stoi(contents_of(ranks.output_file(slot)));
-  };
-  const pid_t old = start(0, "1", "echo $$; kill -s STOP 0");
-  const pid_t other = start(1, "11", "echo $$; sleep 300");
-  const pid_t restart = start(2, "1", "echo $$; sleep 300");
-  EXPECT_TRUE(eventually([&] { return is_gone(old); }));
-  EXPECT_FALSE(is_gone(other));
-  EXPECT_FALSE(is_gone(restart));
-}
-
-/// The input stays open, as on a connection that is half open. What outlived the keeper would one
-/// day signal process numbers that others have by then.
-TEST_F(RemoteRank, LeavesNothingBehindThatWaitsForItsConnectionToEnd) {
-  const Guardian guardian({});
-  const auto has_a_process_left = [&] {
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
-         entry.increment(error)) {
-      std::string words;
-      std::getline(std::ifstream(entry->path() / "cmdline"), words);
-      if (words.find(guardian.scratch().string() + "/tmp.") != std::string::npos) return true;
-    }
-    return false;
-  };
-  for (const char* ending : {"exit 3", "kill -s KILL $PPID; sleep 300"}) {
-    RankSet ranks(1, Output::captured, guardian);
-    const std::string script =
-        std::string("trap '") + ending + "' USR1; echo $$; while :; do sleep 0.05; done";
-    std::filesystem::remove(ranks.output_file(0));
-    ranks.start(0, {.command = keeper::around({"sh", "-c", script}),
-                    .environment = {{"TMPDIR", guardian.scratch()}},
-                    .remote_input = keeper::input("secret", "hosts")});
-    ASSERT_TRUE(eventually([&] { return contents_of(ranks.output_file(0)).ends_with('\n'); }));
-    const pid_t rank = std::stoi(contents_of(ranks.output_file(0)));
-    ASSERT_TRUE(has_a_process_left());
-    ::kill(rank, SIGUSR1);
-    ASSERT_TRUE(eventually([&] { return !has_a_process_left() && is_gone(rank); })) << ending;
-  }
 }
 
 TEST_F(RemoteRank, StartsNoNewJobIfAllFailJustAfterJoining) {
@@ -317,20 +242,6 @@ TEST_F(RemoteRank, UnderTimeoutGetsTheLaunchersSignal) {
   EXPECT_EQ(finish(), 128 + SIGTERM);
   EXPECT_THAT(errors(), Not(HasSubstr("ending")));
   expect_nothing_left();
-}
-
-TEST(Cue, IsFoundAcrossReadsAndInWhatIsStillUnread) {
-  const test::TemporaryFolder folder;
-  const std::filesystem::path path = folder.path() / "pipe";
-  run_command({"mkfifo", path});
-  std::fstream pipe(path, std::ios::in | std::ios::out);
-  Cue cue("ready");
-  const std::string_view start = "almost rea";
-  cue.watch(start, [&] { return std::ssize(start); });
-  EXPECT_THAT(cue.marks(path), testing::IsEmpty());
-  pipe << "dy0123abcd" << std::endl;
-  EXPECT_THAT(cue.marks(path), testing::ElementsAre("0123abcd"));
-  EXPECT_THAT(cue.marks(path), testing::SizeIs(1)) << "the look took it out of the pipe";
 }
 
 }  // namespace

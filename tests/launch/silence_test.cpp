@@ -5,9 +5,9 @@
 namespace landfall::launch {
 namespace {
 
-/// The parameter says whether the host has an agent. The files `cut-down` and `cut-up` each hold up
-/// one direction of the connections that are older than they. Probes fail unless `healed` exists.
-class Silence : public RunOnHosts, public testing::WithParamInterface<bool> {
+/// The files `cut-down` and `cut-up` each hold up one direction of the connections that are older
+/// than they. An agent cannot call the launcher, unless the file `callable` exists.
+class Silence : public RunOnHosts {
  protected:
   Silence() {
     std::ofstream(file("link.py")) << R"(if True:
@@ -28,15 +28,14 @@ class Silence : public RunOnHosts, public testing::WithParamInterface<bool> {
         errors.join()
         os._exit(far.wait()))";
     std::ofstream(file("remote"))
-        << R"(case $2 in *landfall-is-there*) [ -e "$WORK/healed" ] && exec sh -c "$2"; exit 255;; esac
-        exec python3 "$WORK/link.py" "$2")";
+        << R"([ -e "$WORK/callable" ] || apart="unshare --map-root-user --net"
+        exec $apart python3 "$WORK/link.py" "/sbin/ip link set lo up; $2")";
   }
 
   void start_and_cut(const Command& directions, const Command& options = {}) {
     const char* rank = R"([ "$LANDFALL_RESTARTED" ] && exec touch "$WORK/restarted"
         echo $$ >>"$WORK/pids"; echo up; until [ -e "$WORK/over" ]; do sleep 0.5; done)";
-    start(on_hosts(wrapped(options, {GetParam() ? "--agents=yes" : "--agents=no", "-n", "2", "--",
-                                     "sh", "-c", rank})));
+    start(on_hosts(wrapped(options, {"--agents=yes", "-n", "2", "--", "sh", "-c", rank})), isolate);
     ASSERT_TRUE(await_lines(2)) << errors();
     std::this_thread::sleep_for(2s);  // For the host's first pulse.
     for (const std::string& direction : directions) std::ofstream(file(direction)).close();
@@ -52,13 +51,13 @@ class Silence : public RunOnHosts, public testing::WithParamInterface<bool> {
   Clock::time_point cut_at_;
 };
 
-TEST_P(Silence, OfTheLauncherHasAHostEndItsRanks) {
+TEST_F(Silence, OfTheLauncherHasAHostEndItsRanks) {
   start_and_cut({"cut-down"});
   expect_nothing_left();
   expect_the_deadline();
 }
 
-TEST_P(Silence, OfAHostFailsItsRanksAndTheirRestartsGetANewConnection) {
+TEST_F(Silence, OfAHostFailsItsRanksAndTheirRestartsGetANewConnection) {
   start_and_cut({"cut-up"}, {"--restart"});
   ASSERT_TRUE(eventually([&] { return errors().find("with code 255") != std::string::npos; }));
   expect_the_deadline();
@@ -68,26 +67,23 @@ TEST_P(Silence, OfAHostFailsItsRanksAndTheirRestartsGetANewConnection) {
   EXPECT_EQ(finish(), 0);
 }
 
-TEST_P(Silence, ThatOutlastsAShortOutageEndsNothing) {
+TEST_F(Silence, OfSshEndsNothingOnceTheAgentHasCalled) {
+  std::ofstream(file("callable")).close();
   start_and_cut({"cut-down", "cut-up"});
-  std::this_thread::sleep_for(15s);
-  std::ofstream(file("healed")).close();
-  std::this_thread::sleep_for(20s);
-  for (const char* direction : {"cut-down", "cut-up"}) remove(file(direction));
+  std::this_thread::sleep_for(36s);
   std::ofstream(file("over")).close();
   EXPECT_EQ(finish(), 0) << errors();
+  EXPECT_EQ(errors(), "");
 }
 
-TEST_P(Silence, BehindUnreadOutputEndsNothingThoughNoProbeGetsThrough) {
-  start(on_hosts({GetParam() ? "--agents=yes" : "--agents=no", "-n", "2", "--", "sh", "-c",
+TEST_F(Silence, BehindUnreadOutputEndsNothingThoughNoCallGetsThrough) {
+  start(on_hosts({"--agents=yes", "-n", "2", "--", "sh", "-c",
                   R"(yes $(printf %0999d 0) | head -n 20000 >&2)"}),
         R"(mkfifo "$WORK/unread"; exec 2<>"$WORK/unread")");
   std::this_thread::sleep_for(52s);
   EXPECT_EQ(lines_of(contents_of(file("unread"))).size(), 40'000);
   EXPECT_EQ(finish(), 0);
 }
-
-INSTANTIATE_TEST_SUITE_P(Agents, Silence, testing::Bool());
 
 }  // namespace
 }  // namespace landfall::launch

@@ -23,7 +23,6 @@ struct RankSpec {
   Environment environment{};
   std::string pid_variable{};  ///< See `ProcessSpec`.
 };
-};
 
 /// The ranks of a job as children of this process, and where their output goes.
 class RankSet final : public Ranks {

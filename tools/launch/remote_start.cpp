@@ -32,7 +32,15 @@ std::size_t RemoteStart::work(const Handlers& handlers) {
       carrier_->send({.kind = Message::Kind::setup, .text = std::exchange(setup_, {})});
   };
   errors_->work(take, handlers.on_errors);
-  return carrier_->work(take, handlers.on_output);
+  return carrier_->work(
+      [&](const Message& message) {
+        has_spoken_ = true;
+        take(message);
+      },
+      [&](std::string_view line) {
+        // What a login prints must not get among the job's results.
+        if (const auto& print = has_spoken_ ? handlers.on_output : handlers.on_errors) print(line);
+      });
 }
 
 AgentSetup receive_setup(Carrier& carrier) {
@@ -46,11 +54,15 @@ AgentSetup receive_setup(Carrier& carrier) {
   const std::string line = Carrier::line_of(ready);
   std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
   carrier.send(ready);
+  constexpr int patience_ms = 35'000;
   std::optional<AgentSetup> setup;
   while (!setup) {
     if (carrier.is_closed()) throw std::runtime_error("the launcher has given this agent no job");
     pollfd input{.fd = STDIN_FILENO, .events = POLLIN, .revents = 0};
-    ::poll(&input, 1, -1);
+    if (::poll(&input, 1, patience_ms) == 0) {
+      throw std::runtime_error(
+          "the launcher does not hear this agent: --remote-start must not hold back its errors");
+    }
     carrier.work([&](const Message& message) {
       if (message.kind == Message::Kind::setup) setup = AgentSetup::decode(message.text);
     });

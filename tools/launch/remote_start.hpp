@@ -29,6 +29,7 @@ class RemoteStart {
 
  private:
   std::string setup_;  ///< Empty once it has been sent.
+  bool has_spoken_ = false;
   std::shared_ptr<Carrier> carrier_;
   std::optional<Carrier> errors_;
   std::optional<Process> process_;

@@ -18,7 +18,6 @@ struct Supervision {
   /// Called when the newest stage's ranks have changed.
   std::function<void(const membership::Roster&)> on_roster{};
 };
-};
 
 /// Any command may be run as ranks, but one that is given a stage is meant to join.
 inline bool must_be_joined(Rank size, const Environment& given) {

@@ -9,7 +9,7 @@ printf '198.18.5.%s\n' 1 2 >hosts
 touch hold
 start log --hosts hosts --remote-start "$faults/launcher/fake-ssh" --restart -- ./stages
 expect log 'saved [0-9]'
-control || find "$TMPDIR"/tmp.* -type f -delete
+control || find "$TMPDIR"/landfall-* -type f -delete
 rm hold
 wait "$job" || bug "the job gave $?: $(first log '\] landfall: ')"
 has log "has done stage two" || bug "the job gave 0, but the second stage never ran"
