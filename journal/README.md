@@ -87,6 +87,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Joining: short calls over a tree, and addresses by evidence](joining.md)
 - [Starting ranks, and leaving nothing behind](launcher.md)
 - [One agent for each host](agents.md)
+- [One agent on each host](one-agent-on-each-host.md)
 - [The graph runner](graph-runner.md)
 - [What the tools share, and what stays apart](shared-logic.md)
 - [OpenMP as a plain ready queue](openmp-ready-queue.md)

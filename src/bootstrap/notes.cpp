@@ -39,7 +39,8 @@ void write_notes() {
     written = own_sum;
     std::array<char, 64> text{};
     const auto filled = fmt::format_to_n(text.data(), text.size(), "{}{:016x}\n{:<10}\n{:<20}\n",
-                                         one_digit(written), own_life.load(), own_process.load(), own_timeout_ms.load());
+                                         one_digit(written), own_life.load(), own_process.load(),
+                                         own_timeout_ms.load());
     std::ignore = ::pwrite(file.get(), text.data(), filled.size, 0);
   }
 }

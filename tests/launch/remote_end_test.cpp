@@ -105,7 +105,8 @@ TEST_F(RemoteEnd, TakesAlongEveryGroupOfItsSession) {
 }
 
 TEST_F(RemoteEnd, ComesWithThatOfItsAgent) {
-  const char* rank = R"(set -m; sleep 300 & printf '%s\n' $! $$ >>"$WORK/pids"; kill -9 $PPID; wait)";
+  const char* rank =
+      R"(set -m; sleep 300 & printf '%s\n' $! $$ >>"$WORK/pids"; kill -9 $PPID; wait)";
   EXPECT_EQ(run(on_hosts({"-n", "1", "--", "bash", "-c", rank})), 255) << errors();
   EXPECT_THAT(errors(), HasSubstr("lacks its agent on 127.0.0.2"));
   expect_nothing_left();

@@ -121,8 +121,9 @@ TEST_F(RunOnHosts, TellsSshToNoticeAHostThatHasDied) {
   EXPECT_EQ(run({"--hosts", file("hosts"), "-n", "1", "--", "true"},
                 R"(export PATH="$WORK:$PATH" LANDFALL_PEER_TIMEOUT=1min)"),
             255);
-  EXPECT_THAT(lines_of(errors()), testing::Contains("[0] -o BatchMode=yes -o ServerAliveInterval=60 -o "
-                                    "ServerAliveCountMax=25 -o ConnectTimeout=300 127.0.0.2"));
+  EXPECT_THAT(lines_of(errors()),
+              testing::Contains("[0] -o BatchMode=yes -o ServerAliveInterval=60 -o "
+                                "ServerAliveCountMax=25 -o ConnectTimeout=300 127.0.0.2"));
 }
 
 TEST_F(RunOnHosts, PassesArgumentsInALineThatCshTakesToo) {

@@ -32,7 +32,8 @@ class Recovering : public RunOnHosts {
   }
 
   /// In view K, the rank `victims[K - 1]` gets the signal. The lowest member notes each view.
-  static void lose(const std::vector<Rank>& victims, int signal_number) {
+  static void lose(const std::vector<Rank>& victims, int signal_number,
+                   bool takes_its_agent = false) {
     ThreadPool pool(1, WorkerClass::normal);
     const Options options = Options::from_environment();
     ASSERT_TRUE(options.recovers);
@@ -43,7 +44,10 @@ class Recovering : public RunOnHosts {
       if (node.rank() == view.members().front())
         note(fmt::format("{}: {}", view.number(), fmt::join(view.members(), " ")));
       if (test::sum_of_ranks(view) && view.number() > victims.size()) return;
-      if (node.rank() == victims.at(view.number() - 1)) std::raise(signal_number);
+      if (node.rank() == victims.at(view.number() - 1)) {
+        if (takes_its_agent) ::kill(::getppid(), signal_number);
+        std::raise(signal_number);
+      }
       test::until_its_end(view).wait();
     }
   }
@@ -152,11 +156,10 @@ TEST_F(Recovering, FailsAScriptThatIsKilledAfterAStagesFinalCommit) {
   }
 }
 
-/// A stopped rank's ssh stays, as that to a lost host does. No host's pulses come through.
+/// A stopped agent's ssh stays, as that to a lost host does.
 TEST_F(Recovering, MovesASilentRankToASpareHostAndRetiresTheNext) {
-  if (is_rank()) return lose({1, 2}, SIGSTOP);
+  if (is_rank()) return lose({1, 2}, SIGSTOP, /*takes_its_agent=*/true);
   std::ofstream(file("hosts")) << "127.0.0.2\n127.0.0.3\n127.0.0.4\n127.0.0.5\n";
-  std::ofstream(file("remote"), std::ios::app) << " 2>/dev/null";
   const Command options{"--restart", "--spare-hosts=1", "--min-ranks=2"};
   EXPECT_EQ(run(on_hosts(with_this_test(options)),
                 std::string("export LANDFALL_PEER_TIMEOUT=2s; ") + isolate),
@@ -167,10 +170,11 @@ TEST_F(Recovering, MovesASilentRankToASpareHostAndRetiresTheNext) {
 
 TEST_F(Recovering, RestartsAStoppedRankOnAHostThatSaysSo) {
   if (is_rank()) return lose({1}, SIGSTOP);
-  // The survey never gets to end the rank, so that the keeper retires it first.
-  std::ofstream(file("remote")) << R"(mkfifo "$WORK/in$$"; exec 3<&0
-      grep --line-buffered -v end_if_stopped <&3 >"$WORK/in$$" & HOST=$1 sh -c "$2" <"$WORK/in$$")";
-  EXPECT_EQ(run(on_hosts(with_this_test({"--restart", "--min-ranks=2"})), isolate), 0) << errors();
+  EXPECT_EQ(run(on_hosts(with_this_test({"--restart", "--min-ranks=2"})),
+                std::string("export LANDFALL_PEER_TIMEOUT=2s; ") + isolate),
+            0)
+      << errors();
+  EXPECT_THAT(errors(), HasSubstr("was retired; restarting it"));
   EXPECT_THAT(notes(), ElementsAre("1: 0 1 2", "on 127.0.0.2", "2: 0 1 2"));
 }
 

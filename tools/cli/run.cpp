@@ -114,8 +114,8 @@ CLI::Option* add_job_options(CLI::App& command, RunArguments& arguments) {
       .add_option("--stage", arguments.stage,
                   "Any name. It is needed if a wrapper, such as perf, starts the program")
       ->type_name("NAME");
-  auto* restart =
-      command.add_flag("--restart", arguments.restart, "Replace a rank that fails or stays stopped");
+  auto* restart = command.add_flag("--restart", arguments.restart,
+                                   "Replace a rank that fails or stays stopped");
   command
       .add_option("--max-restarts", arguments.max_restarts,
                   "The most restarts in an hour (default: 10, or one for every ten ranks on hosts)")

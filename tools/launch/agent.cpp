@@ -191,10 +191,11 @@ class Agent {
         endpoints.push_back({at.address, setup_.port});
     }
     if (endpoints.empty()) return;
-    rpc_.call(interfaces_.foreign_first(endpoints), {{.purpose = wire::Purpose::log}},
-              time_for_a_call,
-              [this, was_closed = link_.carrier() && !link_.is_open()](
-                  bootstrap::Outcome& outcome) { end_call(outcome, was_closed); });
+    rpc_.call(
+        interfaces_.foreign_first(endpoints), {{.purpose = wire::Purpose::log}}, time_for_a_call,
+        [this, was_closed = link_.carrier() && !link_.is_open()](bootstrap::Outcome& outcome) {
+          end_call(outcome, was_closed);
+        });
   }
 
   void end_call(bootstrap::Outcome& outcome, bool was_closed) {

@@ -11,9 +11,9 @@
 
 namespace landfall::launch {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentSetup, command, folder, variables, secret, hosts,
-                                   job_id, supervisor, port, patience, place, attempt, launch,
-                                   is_direct, remote_start, program, logins)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentSetup, command, folder, variables, secret, hosts, job_id,
+                                   supervisor, port, patience, place, attempt, launch, is_direct,
+                                   remote_start, program, logins)
 
 namespace {
 
@@ -53,7 +53,8 @@ Command AgentSetup::command_for(std::uint32_t other_place) const {
   constexpr const char* script =
       R"sh([ -x "$1" ] || set -- landfall; command -v "$1" >/dev/null && exec "$1" agent --link "$0"; )sh"
       R"sh(echo "landfall: this host lacks the landfall command: install it" >&2; exit 127)sh";
-  return wrapped(remote_start, {login, shell_line({"/bin/sh", "-c", script, link_format, program})});
+  return wrapped(remote_start,
+                 {login, shell_line({"/bin/sh", "-c", script, link_format, program})});
 }
 
 std::string AgentSetup::id_of_ranks() const {

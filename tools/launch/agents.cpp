@@ -40,8 +40,9 @@ Agents::Agents(Plan plan, Handlers handlers)
   listener_ = setup.port == 0 ? bootstrap::listen_in_range(any, 0, 0, 0)
                               : bootstrap::try_listen({any, setup.port});
   if (!listener_) {
-    throw std::runtime_error(fmt::format(
-        "port {}, on which the job's agents are to call, is in use, as by another job", setup.port));
+    throw std::runtime_error(
+        fmt::format("port {}, on which the job's agents are to call, is in use, as by another job",
+                    setup.port));
   }
   setup.port = bootstrap::local_endpoint(listener_).port;
   setup.supervisor.clear();
@@ -85,7 +86,8 @@ void Agents::serve(const std::stop_token& stop) {
     for (Seat& seat : seats_) seat.link.send_pulse();
     std::erase_if(callers_, [&](const auto& entry) {
       const Caller& caller = entry.second;
-      if (!caller.place) return caller.carrier->is_closed() || now > caller.since + time_for_a_hello;
+      if (!caller.place)
+        return caller.carrier->is_closed() || now > caller.since + time_for_a_hello;
       return seats_[*caller.place].link.carrier() != caller.carrier;
     });
   }

@@ -34,10 +34,9 @@ HostRanks::HostRanks(const AgentSetup& setup, Link& link, const Poller& poller)
 void HostRanks::write_files(bool only_missing) {
   bootstrap::PrivateFolder folder(guardian_.scratch());
   folder.claim();
-  for (const auto& [name, text] :
-       {std::pair<const char*, const std::string*>{"moves", &moves_},
-        {"secret", &setup_.secret},
-        {"hosts", &setup_.hosts}}) {
+  for (const auto& [name, text] : {std::pair<const char*, const std::string*>{"moves", &moves_},
+                                   {"secret", &setup_.secret},
+                                   {"hosts", &setup_.hosts}}) {
     if (!only_missing || !folder.has(name)) folder.write(name, *text, bootstrap::Flush::no);
   }
 }
@@ -108,7 +107,8 @@ void HostRanks::spawn(Rank rank, Child& child) {
   // By this, a rank that wants a receipt tells that its output leads here.
   std::error_code lacks_proc;
   const fs::path own = "/proc" / fs::read_symlink("/proc/self", lacks_proc);
-  fs::create_symlink(own / "fd" / std::to_string(child.streams[0].pipe.get()), file_of(rank, "out"));
+  fs::create_symlink(own / "fd" / std::to_string(child.streams[0].pipe.get()),
+                     file_of(rank, "out"));
   child.process.emplace(ProcessSpec{.command = setup_.command,
                                     .environment = variables_of(rank, child),
                                     .registry = guardian_.registry(),

@@ -44,7 +44,8 @@ std::size_t unread_bytes_in(const os::Descriptor& pipe) {
 
 class LineReader {
  public:
-  explicit LineReader(LabelledPipe* pipe) : pipe_(*pipe), fd_(open_pipe(pipe->path, O_RDONLY)), lines_(pipe->label) {
+  explicit LineReader(LabelledPipe* pipe)
+      : pipe_(*pipe), fd_(open_pipe(pipe->path, O_RDONLY)), lines_(pipe->label) {
     std::error_code lacks_proc;
     const fs::path lasting =
         "/proc" / fs::read_symlink("/proc/thread-self", lacks_proc) / "fd" / std::to_string(fd());
@@ -69,8 +70,7 @@ class LineReader {
 
   /// No more than the pipe holds, since a process that outlived the job may go on writing.
   void copy_the_rest() {
-    const std::size_t most_bytes =
-        copied_bytes_ + std::max(::fcntl(fd(), F_GETPIPE_SZ), 0);
+    const std::size_t most_bytes = copied_bytes_ + std::max(::fcntl(fd(), F_GETPIPE_SZ), 0);
     while (copied_bytes_ < most_bytes && copy_some()) continue;
     print({});
   }

@@ -198,9 +198,7 @@ void Process::signal(int signal_number) const {
   if (!groups.contains(own)) ::kill(pid_, signal_number);
 }
 
-bool Process::stopped() const {
-  return !exit_ && peek(pid_, WSTOPPED | WNOHANG).si_pid != 0;
-}
+bool Process::stopped() const { return !exit_ && peek(pid_, WSTOPPED | WNOHANG).si_pid != 0; }
 
 os::Descriptor Process::end_signal() const {
   return os::Descriptor(

@@ -58,7 +58,8 @@ Process& RankSet::set_aside(Rank rank) {
 }
 
 Process& RankSet::process(Rank rank) const {
-  if (!slots_.at(rank).process) throw std::logic_error(fmt::format("rank {} has not been started", rank));
+  if (!slots_.at(rank).process)
+    throw std::logic_error(fmt::format("rank {} has not been started", rank));
   return *slots_[rank].process;
 }
 

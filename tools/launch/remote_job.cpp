@@ -158,9 +158,9 @@ int supervise_agents(const RemoteJobSpec& spec, Layout layout, unsigned fan_out)
   const std::string id = layout.setup.id_of_ranks();
   raise_descriptor_limit();
   const Guardian guardian(spec.job_dir);
-  RemoteRanks ranks({layout.setup, static_cast<Agents::Place>(layout.hosts.size()), fan_out,
-                     guardian.registry()},
-                    layout.berths, layout.spares);
+  RemoteRanks ranks(
+      {layout.setup, static_cast<Agents::Place>(layout.hosts.size()), fan_out, guardian.registry()},
+      layout.berths, layout.spares);
   RemoteFolder folder(guardian.job_dir(), ranks.slots(), layout.setup.secret);
   LaunchLog log({.secret_file = folder.secret_file(), .job_id = id},
                 {.port = spec.keeper_port,

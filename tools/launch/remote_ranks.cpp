@@ -89,7 +89,8 @@ void RemoteRanks::pass_on(int signal_number, bool ends_the_job) {
     if (signal_number == SIGKILL) host.heard_at_kill = heard;
     const bool is_awaited = agents_.is_awaited(place);
     if (!is_awaited && !is_spent) continue;
-    for (const Rank rank : std::set(host.running)) end({rank, {128 + signal_number, signal_number}});
+    for (const Rank rank : std::set(host.running))
+      end({rank, {128 + signal_number, signal_number}});
     if (is_awaited) agents_.give_up(place, {}, {});
   }
 }
@@ -100,7 +101,8 @@ bool RemoteRanks::is_silent(Rank rank) {
   return 2 * agents_.silence_of(place) > std::chrono::seconds(agents_.setup().patience);
 }
 
-/// The keeper has retired a process that is stopped, or a new agent has come in place of a lost one.
+/// The keeper has retired a process that is stopped, or a new agent has come in place of a lost
+/// one.
 bool RemoteRanks::is_host_well(const Ending& ending) {
   if (ending.cause == Ending::Cause::retired) return stop_of(ending.rank).has_value();
   const std::scoped_lock lock(agents_.mutex());

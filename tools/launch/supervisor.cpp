@@ -90,7 +90,8 @@ class Supervisor {
   }
 
   /// A rank that stays stopped is killed if it can be replaced, or if the job is left with nothing
-  /// else. Looks are counted, and none while the whole job is stopped, so such a pause ends nothing.
+  /// else. Looks are counted, and none while the whole job is stopped, so such a pause ends
+  /// nothing.
   void end_stopped_ranks() {
     next_look_for_stops_ = Clock::now() + stop_period;
     const membership::Job* const job = log_ != nullptr ? log_->job() : nullptr;
@@ -249,8 +250,7 @@ class Supervisor {
         return membership::Stance{Kind::apart};
       if (!live_.contains(rank) || std::ranges::count(ended, rank) > 0)
         return membership::Stance{Kind::ended};
-      return membership::Stance{ranks_.is_silent(rank) ? Kind::apart
-                                                                          : Kind::with_us};
+      return membership::Stance{ranks_.is_silent(rank) ? Kind::apart : Kind::with_us};
     });
     if (count.is_reached()) return true;
     if (recovery_.is_on() && !std::exchange(lacks_a_majority_, true)) {
