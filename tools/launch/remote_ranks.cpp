@@ -24,8 +24,7 @@ constexpr std::uint64_t bytes_of_output = 4096;
 
 RemoteRanks::RemoteRanks(Agents::Plan plan, const std::vector<Berth>& berths,
                          std::deque<Berth> spares)
-    : ranks_(berths.begin(), berths.end()),
-      spares_(std::move(spares)),
+    : spares_(std::move(spares)),
       hosts_(plan.places),
       agents_(std::move(plan),
               {.on_link =
@@ -38,7 +37,9 @@ RemoteRanks::RemoteRanks(Agents::Plan plan, const std::vector<Berth>& berths,
                .on_text =
                    [this](Place place, std::size_t stream, std::string_view line) {
                      printers_.at(stream).print(fmt::format("{}{}\n", hosts_[place].label, line));
-                   }}) {}
+                   }}) {
+  for (const Berth& berth : berths) ranks_.push_back({berth});
+}
 
 std::vector<HostSlot> RemoteRanks::slots() const {
   std::vector<HostSlot> slots;
