@@ -1,4 +1,3 @@
 #!/usr/bin/env bash
 # As stopped_restart_holds_the_nodes.sh, but the script itself is not stopped. It waits for a child that is.
-# Known issue: the job still holds its nodes
 STOP="sh -c 'kill -s STOP \$\$'" exec "$(dirname "$0")/stopped_restart_holds_the_nodes.sh" "$@"
