@@ -136,11 +136,10 @@ class Capture {
       item.part->entries[item.place] =
           item.differs ? BlockEntry{given.key, size, first_stamp + index} : *item.old_entry;
       KeptPart::Block& block = item.part->blocks[item.place];
-      if (size < KeptPart::least_shared_bytes) {
-        item.is_copied = true;
-      } else if (given.pinned && !item.is_old_memory) {
+      const bool is_large = size >= KeptPart::least_shared_bytes;
+      if (is_large && given.pinned && !item.is_old_memory) {
         block = {.bytes = given.pinned, .is_programs = true};
-      } else if (!item.differs && (given.pinned || !item.old->is_programs)) {
+      } else if (is_large && !item.differs && (given.pinned || !item.old->is_programs)) {
         block = *item.old;
       } else {
         item.is_copied = true;

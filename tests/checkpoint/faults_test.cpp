@@ -49,11 +49,13 @@ bool is_stopped(pid_t process) {
 /// Run A, of two ranks, meets the fault. Runs of one rank come before it, beside it and after it.
 class Trial {
  public:
-  Trial(Phase phase, int signal, Rank victim, int operation) : victim_(victim), signal_(signal) {
+  Trial(Phase phase, int signal, Rank victim, int operation, bool has_both_levels)
+      : victim_(victim), signal_(signal) {
     if (phase != Phase::first_save) run("S", "2", "stay");
     job_.start_keeper(LANDFALL_COMMAND);
     launch::Command command{SAVER_PROGRAM, path_, "A", "1",
                             phase == Phase::finish ? "finish" : "stay"};
+    if (has_both_levels) command.insert(command.begin(), {"env", "BOTH_LEVELS=1"});
     job_.start(other(), command);
     command.insert(command.end(), {std::to_string(signal), std::to_string(operation)});
     job_.start(victim, command);
@@ -167,31 +169,37 @@ class Trial {
   std::string log_;
 };
 
-using Fault = std::tuple<Phase, int, bool>;
+using Fault = std::tuple<Phase, int, bool, bool>;
 class AtEveryFileOperation : public testing::TestWithParam<Fault> {};
 
 std::string name_of_fault(const testing::TestParamInfo<Fault>& fault) {
-  const auto [phase, signal, has_second_run] = fault.param;
-  return fmt::format("{}In{}{}", signal == SIGKILL ? "Killed" : "Paused",
+  const auto [phase, signal, has_second_run, has_both_levels] = fault.param;
+  return fmt::format("{}In{}{}{}", signal == SIGKILL ? "Killed" : "Paused",
                      std::array{"FirstSave", "RestoreAndSave", "Finish"}[static_cast<int>(phase)],
-                     has_second_run ? "BesideAnotherRun" : "");
+                     has_second_run ? "BesideAnotherRun" : "",
+                     has_both_levels ? "AtBothLevels" : "");
 }
 
-INSTANTIATE_TEST_SUITE_P(, AtEveryFileOperation,
-                         testing::Combine(testing::Values(Phase::first_save,
-                                                          Phase::restore_and_save, Phase::finish),
-                                          testing::Values(SIGKILL, SIGSTOP), testing::Bool()),
+INSTANTIATE_TEST_SUITE_P(
+    , AtEveryFileOperation,
+    testing::Combine(testing::Values(Phase::first_save, Phase::restore_and_save, Phase::finish),
+                     testing::Values(SIGKILL, SIGSTOP), testing::Bool(), testing::Values(false)),
+    name_of_fault);
+INSTANTIATE_TEST_SUITE_P(Background, AtEveryFileOperation,
+                         testing::Values(Fault{Phase::first_save, SIGKILL, false, true},
+                                         Fault{Phase::restore_and_save, SIGSTOP, true, true},
+                                         Fault{Phase::finish, SIGSTOP, true, true}),
                          name_of_fault);
 
 // `--gtest_random_seed` chooses other ways of going on after each fault.
 TEST_P(AtEveryFileOperation, NoConfirmedStepIsLost) {
-  const auto [phase, signal, has_second_run] = GetParam();
+  const auto [phase, signal, has_second_run, has_both_levels] = GetParam();
   std::mt19937 dice(GTEST_FLAG_GET(random_seed) + signal + (has_second_run ? 100 : 0));
   std::set<std::string> verbs;
   for (const Rank victim : {0, 1}) {
     for (int operation = 1 + dice() % stride; !HasFailure(); operation += stride) {
       SCOPED_TRACE(fmt::format("rank {}, operation {}", victim, operation));
-      Trial trial(phase, signal, victim, operation);
+      Trial trial(phase, signal, victim, operation, has_both_levels);
       if (!trial.await_fault()) break;
       verbs.insert(trial.verb_at_fault());
       trial.go_on(has_second_run, dice);

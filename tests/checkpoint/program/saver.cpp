@@ -3,6 +3,9 @@
 //
 // Its state is its history: each save adds the run's letter. It says what it restores and what is
 // confirmed. If it is to finish, operations are counted only from then on.
+//
+// With BOTH_LEVELS set, it saves each state twice: in the background, and then `to_folder`. It then
+// speaks only of what is in the folder, and calls `finish` while a write is under way.
 #include <unistd.h>
 
 #include <atomic>
@@ -19,6 +22,7 @@ namespace {
 constexpr PartId part_count = 2;
 
 std::atomic<bool> is_counting = false;
+const bool has_both_levels = std::getenv("BOTH_LEVELS") != nullptr;
 
 void say(const std::string& line) { std::cout << line + '\n' << std::flush; }
 
@@ -33,23 +37,33 @@ void work(const View& view, Checkpoints& checkpoints, char letter, int saves, bo
     texts.at(part).assign(bytes.as<char>().data(), bytes.size());
   std::string history = texts[0];
   if (history != texts[1] || history.size() != restored.step) say("wrong " + history);
-  say("restored " + history);
+  if (!has_both_levels || view.number() == 1) say("restored " + history);
   // A run that starts again, since another has finished its work, must not repeat a name.
   if (history.empty() && saves > 0) history = std::to_string(view.number());
 
   const std::vector<Rank> owners = deal_parts(view, part_count);
-  while (std::ranges::count(history, letter) < saves) {
-    history += letter;
+  const auto save = [&](bool to_folder) {
     std::vector<SavedBlock> blocks;
     for (PartId part = 0; part < part_count; ++part) {
       if (owners[part] == view.channel().rank()) blocks.push_back({part, 0, history});
     }
-    block_on_success([&](auto done) { checkpoints.save(history.size(), blocks, std::move(done)); });
+    block_on_success([&](auto done) {
+      checkpoints.save(history.size(), blocks, std::move(done), {.to_folder = to_folder});
+    });
+  };
+  while (std::ranges::count(history, letter) < saves) {
+    history += letter;
+    save(false);
+    if (!has_both_levels) say("saved " + history);
+  }
+  if (has_both_levels && saves > 0) {
+    save(true);
     say("saved " + history);
   }
   if (!finishes) return;
   say("finishing " + history);
   is_counting = true;
+  if (has_both_levels) save(false);
   block_on_success([&](auto done) { checkpoints.finish(std::move(done)); });
   say("finished ");
 }
@@ -69,7 +83,10 @@ int main(int argc, char** argv) try {
 
   ThreadPool pool(1, WorkerClass::normal);
   const Node node = Node::join(Options::from_environment(), pool);
-  Checkpoints checkpoints(node, {.folder = words[0], .subject = "a test"});
+  Checkpoints checkpoints(node,
+                          {.folder = words[0],
+                           .subject = "a test",
+                           .folder_every = std::chrono::milliseconds(has_both_levels ? 1 : 0)});
   for (;;) {
     const auto [error, view] =
         block_on<NextView>([&](auto then) { node.next_view(std::move(then)); });
