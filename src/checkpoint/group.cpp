@@ -6,6 +6,7 @@
 #include "checkpoint/failure.hpp"
 #include "checkpoint/image.hpp"
 #include "checkpoint/posts.hpp"
+#include "node/inner_posts.hpp"
 #include "os/proc_file.hpp"
 
 namespace landfall::checkpoint {
@@ -86,12 +87,11 @@ void Group::reduce_aside(std::shared_ptr<void> memory, std::span<std::byte> valu
 }
 
 std::vector<Site> Group::gather_sites() {
-  std::vector<std::uint64_t> kernels(view_.members().size());
-  kernels[seat_] = this_kernel();
-  std::vector<Site> sites;
-  for (const std::uint64_t kernel : reduce(std::move(kernels), Reduce::max))
-    sites.push_back({kernel, view_.host_of(rank_at(sites.size()))});
-  return sites;
+  std::vector<Site> sites(view_.members().size());
+  sites[seat_] = {this_kernel(), view_.host_of(rank_at(seat_)),
+                  detail::site_of(view_.channel()).rack};
+  return reduce(std::move(sites),
+                [](Site lower, Site higher) { return lower.kernel != 0 ? lower : higher; });
 }
 
 void Group::together(const std::function<void()>& step) { throw_if(agree_on(step)); }

@@ -13,7 +13,7 @@ Hosts::Hosts(std::span<const Site> sites) : host_(sites.size()), partner_(sites.
   std::vector<Seat> order(count);
   std::iota(order.begin(), order.end(), 0);
   host_ = order;
-  for (const auto mark : {&Site::kernel, &Site::address}) {
+  for (const auto mark : {&Site::kernel, &Site::address, &Site::rack}) {
     std::vector<Seat> joined = host_;
     std::map<std::uint64_t, Seat> first_seat;
     for (const Seat seat : order) {
@@ -22,7 +22,11 @@ Hosts::Hosts(std::span<const Site> sites) : host_(sites.size()), partner_(sites.
       const Seat higher = std::max(joined[first], joined[seat]);
       if (lower != higher) std::ranges::replace(joined, higher, lower);
     }
-    if (std::ranges::count(joined, 0) != count) host_ = std::move(joined);
+    std::vector<Seat> sizes(count);
+    for (const Seat host : joined) ++sizes[host];
+    const Seat largest = count > 0 ? std::ranges::max(sizes) : 0;
+    if (mark == &Site::rack ? largest <= 2 * (count - largest) : largest < count)
+      host_ = std::move(joined);
   }
 
   // Neighbouring hosts tend to fail together, so a partner is half the job away.

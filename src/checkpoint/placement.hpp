@@ -13,6 +13,7 @@ namespace landfall::checkpoint {
 struct Site {
   std::uint64_t kernel = 0;   ///< Containers on one machine share it, and so may cloned machines.
   std::uint64_t address = 0;  ///< The interfaces of one machine differ in it.
+  std::uint64_t rack = 0;     ///< The same for all that name none.
 };
 
 /// A member's place in a view's list.
@@ -22,6 +23,9 @@ class Hosts {
  public:
   /// `sites` is indexed by seat. Members share a host if they share a kernel or an address, unless
   /// that makes one host of all. Where the job has only one host, each process counts as one.
+  ///
+  /// A whole rack counts as one host, unless the rest would then have to keep more than two
+  /// members' copies each.
   explicit Hosts(std::span<const Site> sites);
 
   [[nodiscard]] bool has(Seat seat) const { return seat < host_.size(); }

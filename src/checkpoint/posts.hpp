@@ -12,8 +12,8 @@ namespace landfall::checkpoint {
 /// drain or exit, and do not end the view when they fail.
 class Posts {
  public:
-  // Collectives leave the tags that start with these bits free on their channel.
-  static constexpr Tag entries_tag = Tag{0b101} << 61U;
+  // Neither collectives nor their relays use the 255 tags from this one on.
+  static constexpr Tag entries_tag = (Tag{0b101} << 61U) + 1;
   static constexpr Tag wants_tag = entries_tag + 1;
   static constexpr Tag blocks_tag = entries_tag + 2;
   static constexpr Tag reduce_tag = entries_tag + 3;

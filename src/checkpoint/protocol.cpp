@@ -259,7 +259,9 @@ void Protocol::require_empty(std::vector<PartId> dropped) {
         return copies_->size_of({last_.nonce, part}) <= KeptPart({}).packed_size();
       });
     } else {
-      dropped = group_->leads() ? folder_->with_blocks(last_, dropped) : std::vector<PartId>();
+      const std::size_t members = group_->view().members().size();
+      std::erase_if(dropped, [&](PartId part) { return part % members != group_->seat(); });
+      if (!dropped.empty()) dropped = folder_->with_blocks(last_, dropped);
     }
     if (dropped.empty()) return;
     fail(ErrorCode::invalid_argument,

@@ -169,6 +169,16 @@ TEST_F(Changes, MisuseFailsAllMembersAlike) {
   EXPECT_THAT(save(), all_succeed());
 }
 
+TEST(InMemory, ACheckpointOutlivesAWholeRack) {
+  // Without racks, ranks 1 and 3 would keep each other's parts.
+  Job job(4, CheckpointOptions(),
+          [](Options& options) { options.rack = options.rank % 2 == 0 ? "even" : "odd"; });
+  job.start_and_save(10);
+  for (const Rank rank : {1, 3}) job.close_abruptly(rank);
+  for (const Rank rank : {1, 3}) job.replace(rank);
+  job.expect_to_resume_from(10);
+}
+
 class RandomChanges : public Changes, public testing::WithParamInterface<unsigned> {};
 INSTANTIATE_TEST_SUITE_P(, RandomChanges, testing::Range(0U, 4U));
 

@@ -44,6 +44,27 @@ TEST(Placement, ContainersWithKernelIdsOfTheirOwnAtOneAddressAreOneHost) {
   EXPECT_EQ(hosts.partner_of(0), 1);
 }
 
+TEST(Placement, APartnerIsInAnotherRackUnlessThatWouldOverloadIt) {
+  constexpr unsigned seats = 6;
+  for (unsigned layout = 0; layout < 1U << 2 * seats; ++layout) {
+    std::vector<Site> sites(seats);
+    std::map<std::uint64_t, unsigned> sizes;
+    for (Seat seat = 0; seat < seats; ++seat) {
+      sites[seat] = {seat, seat, layout >> 2 * seat & 3U};
+      ++sizes[sites[seat].rack];
+    }
+    const bool is_lopsided = std::ranges::any_of(sizes, [](auto rack) { return rack.second > 4; });
+    const Hosts hosts(sites);
+    std::map<Seat, unsigned> copies;
+    for (Seat seat = 0; seat < seats; ++seat) {
+      const Seat partner = hosts.partner_of(seat);
+      ASSERT_TRUE(is_lopsided ? partner != seat : sites[partner].rack != sites[seat].rack)
+          << layout;
+      ASSERT_LE(++copies[partner], 2) << layout;
+    }
+  }
+}
+
 TEST(Placement, PartsStayWithTheirRanksAndTheRestAreSpread) {
   EXPECT_THAT(deal(std::vector<Rank>{0, 2, 3}, 5), ElementsAre(0, 3, 2, 3, 2));
   EXPECT_THAT(deal(std::vector<Rank>{0, 2, 7}, 3), ElementsAre(0, 7, 2));

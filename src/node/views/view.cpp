@@ -84,9 +84,9 @@ void View::on_end(Callback callback) const {
     };
     detail::push(watched, *Job::from(detail::Waking(sleeper, std::move(call))));
   };
-  // Only the end of its channel fails a receive from this very rank. Collectives leave the tags
-  // that start with these bits free.
-  detail::receive(watched, watched.rank(), Tag{0b101} << 61U, {}, std::move(tell),
+  // Only the end of its channel fails a receive from this very rank. Neither collectives nor
+  // their relays use this tag.
+  detail::receive(watched, watched.rank(), (Tag{0b101} << 61U) + 1, {}, std::move(tell),
                   {.label = "view"}, {.is_guard = true, .is_inner = true});
 }
 

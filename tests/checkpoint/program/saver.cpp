@@ -1,4 +1,4 @@
-// The manual's recovery loop, with a fault at a chosen operation on its folder.
+// A recovery loop that waits nothing out, with a fault at a chosen operation on its folder.
 // checkpoint_saver FOLDER LETTER SAVES finish|stay [SIGNAL OPERATION]
 //
 // Its state is its history: each save adds the run's letter. It says what it restores and what is

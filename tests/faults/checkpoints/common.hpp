@@ -35,7 +35,7 @@ inline void barrier(Collectives& all) {
   block_on_success([&](auto then) { all.barrier(std::move(then)); });
 }
 
-// The loop of docs/checkpoints.md.
+// Unlike `run_in_views`, it waits nothing out, so that a script sees each error.
 inline void in_views(const Node& node, const auto& work) {
   for (;;) {
     const auto [error, view] =

@@ -1,4 +1,4 @@
-// The recovery loop of docs/checkpoints.md. It saves the steps after the restored one up to `to`,
+// A recovery loop that waits nothing out. It saves the steps after the restored one up to `to`,
 // checks every restored byte, and prints each outcome. Arguments are NAME=VALUE:
 //
 //   folder, subject       The options of Checkpoints. The subject is the program's name by default

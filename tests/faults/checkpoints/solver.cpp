@@ -1,4 +1,4 @@
-// The recovery loop of docs/checkpoints.md. Part P holds a number that depends on P and the step.
+// A recovery loop that waits nothing out. Part P holds a number that depends on P and the step.
 // Each step sums all parts, checks the sum and saves. Arguments, after the mode:
 //   folder, parts (default: one for each rank), to (the last step), every (steps between saves),
 //   ms (a step's time), bytes (in a part), finish=1
