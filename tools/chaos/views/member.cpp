@@ -126,12 +126,11 @@ void work_in_views(const std::filesystem::path& notes) {
   Log<ViewNote> log(notes);
   ThreadPool pool(1, WorkerClass::normal);
   const Node node = Node::join(Options::from_environment(), pool);
-  for (;;) {
-    auto next = block_on<NextView>([&](auto done) { node.next_view(std::move(done)); });
-    if (next.error.code == ErrorCode::no_keeper) continue;
-    if (!next.ok()) throw Exception(next.error.code, next.error.message);
-    if (Work(std::move(next.view), log).run_until(notes.parent_path() / "end")) return;
-  }
+  const auto work = [&](const View& view) {
+    if (!Work(view, log).run_until(notes.parent_path() / "end"))
+      throw Exception(ErrorCode::revoked, "the view has ended");
+  };
+  run_in_views(node, work, {.time_for_keeper = std::chrono::milliseconds::max()});
 }
 
 }  // namespace landfall::chaos
