@@ -1,7 +1,5 @@
 #include "checkpoint/capture.hpp"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <atomic>
 #include <cstring>
@@ -16,31 +14,6 @@ namespace {
 [[noreturn]] void fail_as_unreadable(const SavedBlock& block) {
   fail(ErrorCode::invalid_argument, "a block of part {} is unreadable", block.part);
 }
-
-/// Finds a block's predecessor by its key. Keys may repeat, so the same place comes first.
-class Predecessors {
- public:
-  explicit Predecessors(const KeptPart* last) : last_(last) {}
-
-  std::optional<std::size_t> of(std::size_t place, const SavedBlock& block) {
-    if (last_ == nullptr) return std::nullopt;
-    const std::vector<BlockEntry>& entries = last_->entries;
-    if (place >= entries.size() || entries[place].key != block.key) {
-      if (by_key_.empty()) {
-        for (std::size_t each = 0; each < entries.size(); ++each)
-          by_key_.emplace(entries[each].key, each);
-      }
-      const auto found = by_key_.find(block.key);
-      if (found == by_key_.end()) return std::nullopt;
-      place = found->second;
-    }
-    return entries[place].size == block.bytes.bytes().size() ? std::optional(place) : std::nullopt;
-  }
-
- private:
-  const KeptPart* last_;
-  absl::flat_hash_map<BlockKey, std::size_t> by_key_;
-};
 
 class Capture {
  public:
@@ -81,7 +54,8 @@ class Capture {
         Item& item = items_[index];
         item.part = kept.get();
         item.place = index - first;
-        const std::optional<std::size_t> place = predecessors.of(item.place, blocks_[index]);
+        const std::optional<std::size_t> place =
+            predecessors.of(item.place, blocks_[index].key, blocks_[index].bytes.bytes().size());
         if (!place) continue;
         item.old_entry = &old->entries[*place];
         item.old = &old->blocks[*place];

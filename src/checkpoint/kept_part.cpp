@@ -20,6 +20,7 @@ std::optional<std::uint64_t> checksum_of(const Slice& slice, std::span<const std
 }
 
 KeptPart::~KeptPart() {
+  std::erase_if(blocks, [](const Block& block) { return !block.slab; });
   for (Block& block : blocks) block.bytes = {};
   // The last block that has a slab trims it, unless the slab goes as a whole.
   std::ranges::sort(blocks, {}, &Block::slab);
@@ -124,6 +125,21 @@ std::shared_ptr<const KeptPart> KeptPart::unpack(std::span<const std::byte> pack
   };
   for_each_slice(sizes, copy, check);
   return kept;
+}
+
+std::optional<std::size_t> Predecessors::of(std::size_t place, BlockKey key, std::uint64_t size) {
+  if (last_ == nullptr) return std::nullopt;
+  const std::vector<BlockEntry>& entries = last_->entries;
+  if (place >= entries.size() || entries[place].key != key) {
+    if (by_key_.empty()) {
+      for (std::size_t each = 0; each < entries.size(); ++each)
+        by_key_.emplace(entries[each].key, each);
+    }
+    const auto found = by_key_.find(key);
+    if (found == by_key_.end()) return std::nullopt;
+    place = found->second;
+  }
+  return entries[place].size == size ? std::optional(place) : std::nullopt;
 }
 
 std::vector<BlockPlace> places_in(const KeptParts& parts) {

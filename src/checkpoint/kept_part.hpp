@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -73,6 +76,19 @@ class KeptPart {
 };
 
 using KeptParts = std::map<PartId, std::shared_ptr<const KeptPart>>;
+
+/// Finds blocks in a part of the last checkpoint, which may be null.
+class Predecessors {
+ public:
+  explicit Predecessors(const KeptPart* last) : last_(last) {}
+
+  /// The place of one with that key and size. Keys may repeat, so the same place comes first.
+  std::optional<std::size_t> of(std::size_t place, BlockKey key, std::uint64_t size);
+
+ private:
+  const KeptPart* last_;
+  absl::flat_hash_map<BlockKey, std::size_t> by_key_;  ///< It is made when needed.
+};
 
 /// Names one block of one part.
 struct BlockPlace {

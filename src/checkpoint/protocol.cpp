@@ -37,7 +37,8 @@ Value value_in(std::string_view note, std::string_view words) {
 
 /// Sorts the blocks by part, and gives each its `bytes`. Returns what is wrong with them.
 Error prepare(std::vector<SavedBlock>& blocks) {
-  std::ranges::stable_sort(blocks, {}, &SavedBlock::part);
+  if (!std::ranges::is_sorted(blocks, {}, &SavedBlock::part))
+    std::ranges::stable_sort(blocks, {}, &SavedBlock::part);
   for (SavedBlock& block : blocks) {
     const std::span given = block.bytes.bytes();
     const std::span pinned = block.pinned.as<std::byte>();

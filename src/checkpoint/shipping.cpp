@@ -1,7 +1,5 @@
 #include "checkpoint/shipping.hpp"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 
 #include "checkpoint/failure.hpp"
@@ -130,22 +128,19 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   void make_part(PartId part, std::span<const BlockEntry> entries, const KeptPart* old,
                  std::span<std::uint8_t> wants) {
-    absl::flat_hash_map<std::uint64_t, std::size_t> by_stamp;
-    for (std::size_t place = 0; old != nullptr && place < old->entries.size(); ++place) {
-      // A pin that has passed to another member should not keep this program's memory for ever.
-      if (!old->blocks[place].is_programs) by_stamp.emplace(old->entries[place].stamp, place);
-    }
+    Predecessors predecessors(old);
     const auto kept = std::make_shared<KeptPart>(std::vector(entries.begin(), entries.end()));
     std::vector<std::pair<std::size_t, std::size_t>> small;  // Their new places and their old.
     for (std::size_t place = 0; place < entries.size(); ++place) {
-      const auto found = by_stamp.find(entries[place].stamp);
-      if (found == by_stamp.end() || old->entries[found->second] != entries[place]) {
+      const auto found = predecessors.of(place, entries[place].key, entries[place].size);
+      // A part that has passed to another member should not keep this program's pins for ever.
+      if (!found || old->entries[*found] != entries[place] || old->blocks[*found].is_programs) {
         wants[place] = 1;
         arrivals.push_back({part, kept.get(), place});
       } else if (entries[place].size < KeptPart::least_shared_bytes) {
-        small.emplace_back(place, found->second);
+        small.emplace_back(place, *found);
       } else {
-        kept->blocks[place] = old->blocks[found->second];
+        kept->blocks[place] = old->blocks[*found];
       }
     }
     kept->allocate_the_rest();
