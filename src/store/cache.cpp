@@ -4,21 +4,15 @@
 
 namespace landfall::store {
 
-struct Cache::Memory {
-  Memory(Cache& own_cache, std::uint64_t size)
-      : cache(own_cache), pool(cache.pool_), block(pool->allocate(size)) {
-    cache.used_bytes_ += charge_for(size);
-  }
-  Memory(const Memory&) = delete;
-  ~Memory() {
-    cache.used_bytes_ -= charge_for(block.size());
-    cache.on_room_();
-  }
+Cache::Entry::Entry(Cache& own_cache, const Edition& own_edition, std::uint64_t size)
+    : cache(own_cache), edition(own_edition), pool(cache.pool_), block(pool->allocate(size)) {
+  cache.used_bytes_ += charge_for(size);
+}
 
-  Cache& cache;
-  std::shared_ptr<BlockPool> pool;
-  Block block;
-};
+Cache::Entry::~Entry() {
+  cache.used_bytes_ -= charge_for(block.size());
+  cache.on_room_();
+}
 
 std::shared_ptr<BlockPool> Cache::make_pool(const StoreOptions& options) {
   // With no slack, every block would fault in the pages that the last one gave back.
@@ -40,11 +34,6 @@ Cache::Entry* Cache::find(const Edition& edition) {
   return found == entries_.end() ? nullptr : found->second.get();
 }
 
-bool Cache::has_whole(const Edition& edition) const {
-  const auto found = entries_.find(edition);
-  return found != entries_.end() && found->second->is_whole;
-}
-
 bool Cache::make_room(std::uint64_t bytes, std::span<const Edition> spared) {
   const auto is_too_full = [&] { return used_bytes_ + bytes > capacity_; };
   for (auto next = unpinned_.begin(); next != unpinned_.end() && is_too_full();) {
@@ -56,11 +45,10 @@ bool Cache::make_room(std::uint64_t bytes, std::span<const Edition> spared) {
 
 Cache::Entry& Cache::add(const Edition& edition, std::uint64_t size) {
   assert(used_bytes_ + charge_for(size) <= capacity_ && !entries_.contains(edition));
-  const auto memory = std::make_shared<Memory>(*this, size);
-  Entry& entry = *entries_.emplace_hint(entries_.end(), edition, std::make_unique<Entry>())->second;
-  entry.edition = edition;
-  entry.memory = {memory, &memory->block};
-  entry.pins = 1;
+  Entry& entry =
+      *entries_
+           .emplace_hint(entries_.end(), edition, std::make_shared<Entry>(*this, edition, size))
+           ->second;
   pinned_bytes_ += charge_for(size);
   return entry;
 }
@@ -68,17 +56,17 @@ Cache::Entry& Cache::add(const Edition& edition, std::uint64_t size) {
 void Cache::pin(Entry& entry) {
   if (entry.pins++ > 0) return;
   unpinned_.erase(unpinned_.iterator_to(entry));
-  pinned_bytes_ += charge_for(entry.memory->size());
+  pinned_bytes_ += charge_for(entry.block.size());
 }
 
-void Cache::unpin(const Edition& edition) {
-  unpin_untrimmed(*entries_.at(edition));
+void Cache::unpin(Entry& entry) {
+  unpin_untrimmed(entry);
   trim();
 }
 
 void Cache::unpin_untrimmed(Entry& entry) {
   if (--entry.pins > 0) return;
-  pinned_bytes_ -= charge_for(entry.memory->size());
+  pinned_bytes_ -= charge_for(entry.block.size());
   unpinned_.push_back(entry);
   if (!entry.is_whole || used_bytes_ > capacity_) evict(entry);
   on_room_();

@@ -14,12 +14,18 @@ namespace landfall::store {
 /// longest makes room first.
 class Cache {
  public:
-  struct Entry : boost::intrusive::list_base_hook<> {
+  /// It counts against the cap until its last holder lets go, which a transfer may do late.
+  struct Entry : boost::intrusive::list_base_hook<>, std::enable_shared_from_this<Entry> {
+    Entry(Cache& own_cache, const Edition& own_edition, std::uint64_t size);
+    Entry(const Entry&) = delete;
+    ~Entry();
+
+    Cache& cache;
     Edition edition;
-    /// It counts against the cap until its last holder lets go, which a transfer may do late.
-    std::shared_ptr<Block> memory;
+    std::shared_ptr<BlockPool> pool;
+    Block block;
     bool is_whole = false;
-    std::size_t pins = 0;
+    std::size_t pins = 1;
   };
 
   /// Neither function may call the cache.
@@ -42,14 +48,13 @@ class Cache {
 
   [[nodiscard]] bool is_empty() const { return used_bytes_ == 0; }
   [[nodiscard]] Entry* find(const Edition& edition);
-  [[nodiscard]] bool has_whole(const Edition& edition) const;
   /// Evicts until `bytes` more would fit. False if they still do not. `spared` is sorted.
   bool make_room(std::uint64_t bytes, std::span<const Edition> spared = {});
   /// Adds an entry with one pin, for which there must be room. Throws `std::bad_alloc`.
   Entry& add(const Edition& edition, std::uint64_t size);
   void pin(Entry& entry);
   /// An entry that is not whole goes with its last pin.
-  void unpin(const Edition& edition);
+  void unpin(Entry& entry);
   /// The same, but it stays until `trim` even if no unpinned block is to be kept.
   void unpin_untrimmed(Entry& entry);
   void trim();
@@ -57,8 +62,6 @@ class Cache {
   void add_to(StoreSnapshot& snapshot) const;
 
  private:
-  struct Memory;
-
   void evict(Entry& entry);
 
   Function<void(const Edition&)> on_eviction_;
@@ -69,7 +72,7 @@ class Cache {
   std::uint64_t pinned_bytes_ = 0;
   /// A pool keeps its free pages, so each capacity has a new one. Its blocks hold the old one.
   std::shared_ptr<BlockPool> pool_;
-  absl::btree_map<Edition, std::unique_ptr<Entry>> entries_;
+  absl::btree_map<Edition, std::shared_ptr<Entry>> entries_;
   boost::intrusive::list<Entry> unpinned_;  ///< Oldest first.
 };
 

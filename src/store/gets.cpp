@@ -108,7 +108,7 @@ void Gets::handle(Rank source, const Grant& grant, std::span<const std::byte> pa
   Cache::Entry* const kept = has_bytes ? keep_small_block(grant.edition, payload) : nullptr;
   // It has all that it needs, and no get waits for room that it could share.
   if (kept != nullptr && get.parts.size() == 1 && line_.empty()) {
-    part.is_pinned = true;
+    part.pinned = kept;
     return succeed(get);
   }
   if (kept != nullptr) cache_.unpin_untrimmed(*kept);
@@ -127,7 +127,7 @@ Cache::Entry* Gets::keep_small_block(const Edition& edition, std::span<const std
     return nullptr;
   try {
     Cache::Entry& entry = cache_.add(edition, bytes.size());
-    std::copy_n(bytes.data(), bytes.size(), entry.memory->data());
+    std::copy_n(bytes.data(), bytes.size(), entry.block.data());
     entry.is_whole = true;
     return &entry;
   } catch (const std::bad_alloc&) {
@@ -261,13 +261,14 @@ void Gets::succeed(Get& get) {
     result.peer = part.name.owner;
     result.tag = part.name.key;
     result.size += part.size;
-    if (!std::exchange(part.is_pinned, false)) {
+    Cache::Entry* const entry = std::exchange(part.pinned, nullptr);
+    if (entry == nullptr) {
       blocks.push_back(part.own);
       continue;
     }
     // A small block's room is not worth a wake-up, unless a get waits for it.
-    blocks.emplace_back(*cache_.find(part.edition)->memory,
-                        host_.on_release([this, edition = part.edition] { cache_.unpin(edition); },
+    blocks.emplace_back(entry->block,
+                        host_.on_release([this, entry] { cache_.unpin(*entry); },
                                          part.size <= max_inline_bytes ? &has_line_ : nullptr));
   }
   complete(get, std::move(result), std::move(blocks));

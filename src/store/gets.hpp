@@ -67,7 +67,7 @@ class Gets {
     Edition edition{};
     std::uint64_t size = 0;
     Pinned own{};  ///< The block, if this rank is its owner, once the get has room.
-    bool is_pinned = false;
+    Cache::Entry* pinned = nullptr;
   };
   /// Fails the gets that were started before it. They may wait some steps for their turn.
   struct Doom {

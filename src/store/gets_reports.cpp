@@ -12,7 +12,7 @@ using std::chrono::milliseconds;
 /// For its grant or for its bytes.
 bool Gets::awaits(const Get& get, const Part& part) const {
   if (get.ungranted > 0) return asks_.contains(ask_of(part));
-  return part.is_pinned && !cache_.has_whole(part.edition);
+  return part.pinned != nullptr && !part.pinned->is_whole;
 }
 
 /// If it waits only for room, that is its first.

@@ -99,15 +99,15 @@ void Gets::fetch(Get& get, Part& part) {
   } else {
     entry = &cache_.add(part.edition, part.size);
     downloads_.start({.edition = part.edition,
-                      .buffer = *entry->memory,
-                      .memory = entry->memory,
+                      .buffer = entry->block,
+                      .memory = entry->shared_from_this(),
                       .is_cached = true,
                       .priority = get.priority,
                       .done = [this, edition = part.edition](const Error& error) {
                         handle_download(edition, error);
                       }});
   }
-  part.is_pinned = true;
+  part.pinned = entry;
   if (entry->is_whole) return;
   downloads_.raise_priority(part.edition, get.priority);
   ++get.missing;
@@ -116,7 +116,7 @@ void Gets::fetch(Get& get, Part& part) {
 void Gets::unpin(Get& get) {
   get.missing = 0;
   for (Part& part : get.parts) {
-    if (std::exchange(part.is_pinned, false)) cache_.unpin(part.edition);
+    if (part.pinned != nullptr) cache_.unpin(*std::exchange(part.pinned, nullptr));
   }
 }
 

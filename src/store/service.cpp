@@ -200,6 +200,10 @@ Callback Service::as_step(Callback callback) {
 
 void Service::deliver(Function<void()> callback, const Error& failure) {
   if (failure) callback = detail::telling_of(channel_, failure, std::move(callback));
+  deliver(*Job::from(std::move(callback)));
+}
+
+void Service::deliver(Job& job) {
   if (callbacks_.empty()) {
     // Waking a worker costs as much as a small get, so in a burst a whole turn shares one.
     constexpr std::chrono::microseconds burst_gap{20};
@@ -210,7 +214,7 @@ void Service::deliver(Function<void()> callback, const Error& failure) {
       defer([this] { push_callbacks(); });
     }
   }
-  callbacks_.push(Job::from(std::move(callback)));
+  callbacks_.push(&job);
 }
 
 void Service::push_callbacks() {
@@ -220,23 +224,16 @@ void Service::push_callbacks() {
 
 std::shared_ptr<const void> Service::on_release(Function<void()> step,
                                                 const std::atomic<bool>* is_urgent) {
-  struct Token {
-    ~Token() {
-      net::abort_on_exception([this] {
-        service->post([step = std::move(step)](Machine&) mutable { step(); }, is_urgent != nullptr);
-        // A step that sets it after this look is followed by another look at the posts.
-        if (is_urgent != nullptr && *is_urgent) service->post([](Machine&) {});
-      });
-    }
-    std::shared_ptr<Service> service;
-    Function<void()> step;
-    const std::atomic<bool>* is_urgent = nullptr;
+  auto released = step_for([step = std::move(step)](Machine&) mutable { step(); });
+  auto post_it = [released = std::move(released), is_urgent](const void*) mutable {
+    net::abort_on_exception([&] {
+      const std::shared_ptr<Service> self = released->service;
+      detail::run_inner(self->channel_, released.release()->arrival, is_urgent != nullptr);
+      // A step that sets it after this look is followed by another look at the posts.
+      if (is_urgent != nullptr && *is_urgent) self->post([](Machine&) {});
+    });
   };
-  auto token = std::make_shared<Token>();
-  token->service = shared_from_this();
-  token->step = std::move(step);
-  token->is_urgent = is_urgent;
-  return token;
+  return {static_cast<const void*>(this), std::move(post_it)};
 }
 
 void Service::send(Rank rank, Tag tag, std::span<const ConstBuffer> pieces, Precedence precedence,

@@ -54,6 +54,8 @@ class Service final : public std::enable_shared_from_this<Service>,
   /// For a step. Hands `callback` to the ready queue, together with the step's others.
   /// `failure` is what it reports, if anything.
   void deliver(Function<void()> callback, const Error& failure);
+  /// The same for one that reports no failure.
+  void deliver(Job& job);
 
   std::atomic<bool> has_store = false;
 

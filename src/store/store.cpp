@@ -14,18 +14,40 @@ using store::Machine;
 using store::Service;
 
 /// A get, from its post to its callback. It has one of the two.
-struct Request {
-  absl::InlinedVector<BlockName, 1> blocks;
-  Store::GetCallback take_one{};
-  Store::GetAllCallback take_all{};
-  Completion result{};
-  std::vector<Pinned> pins{};
-
-  void call_back() {
-    if (take_all) return take_all(std::move(result), std::move(pins));
-    take_one(std::move(result), pins.empty() ? Pinned() : std::move(pins.front()));
+struct Request final : Job {
+  void run() noexcept override { std::unique_ptr<Request>(this)->call_back(); }
+  [[nodiscard]] std::thread::id sleeper() const override {
+    return take_one ? take_one.sleeper() : take_all.sleeper();
   }
+  void call_back() {
+    take_one ? take_one(std::move(result), std::move(pin))
+             : take_all(std::move(result), std::move(pins));
+  }
+
+  absl::InlinedVector<BlockName, 1> blocks;
+  Store::GetCallback take_one;
+  Store::GetAllCallback take_all;
+  Completion result;
+  Pinned pin;
+  std::vector<Pinned> pins;
 };
+
+void complete(Service& service, std::unique_ptr<Request> request, Completion result,
+              std::vector<Pinned> pins) {
+  if (!request->take_one && !request->take_all) return;
+  result.ready_at = Clock::now();
+  request->result = std::move(result);
+  if (request->take_all) {
+    request->pins = std::move(pins);
+  } else if (!pins.empty()) {
+    request->pin = std::move(pins.front());
+  }
+  if (request->result.ok()) return service.deliver(*request.release());
+  const Error failure = request->result.error;
+  const std::thread::id sleeper = request->sleeper();
+  service.deliver(detail::Waking(sleeper, [request = std::move(request)] { request->call_back(); }),
+                  failure);
+}
 
 /// Runs in a step, which the service outlives.
 void start_get(Service& service, Machine& machine, GetId id, std::unique_ptr<Request> request,
@@ -33,15 +55,7 @@ void start_get(Service& service, Machine& machine, GetId id, std::unique_ptr<Req
   const auto blocks = std::move(request->blocks);
   auto done = [&service, request = std::move(request)](Completion result,
                                                        std::vector<Pinned> pins) mutable {
-    if (!request->take_one && !request->take_all) return;
-    const std::thread::id sleeper =
-        request->take_one ? request->take_one.sleeper() : request->take_all.sleeper();
-    result.ready_at = Clock::now();
-    const Error failure = result.error;
-    request->result = std::move(result);
-    request->pins = std::move(pins);
-    service.deliver(
-        detail::Waking(sleeper, [request = std::move(request)] { request->call_back(); }), failure);
+    complete(service, std::move(request), std::move(result), std::move(pins));
   };
   const Rank size = service.channel().size();
   for (const BlockName& block : blocks) {
@@ -53,15 +67,15 @@ void start_get(Service& service, Machine& machine, GetId id, std::unique_ptr<Req
   machine.gets().start(id, blocks, priority, std::move(done), sent_ask);
 }
 
-GetId post_get(Service& service, Request request, GetOptions options) {
+GetId post_get(Service& service, std::unique_ptr<Request> request, GetOptions options) {
   const GetId id{service.next_number()};
   // The C interface passes the address of a plain integer.
   if (options.id != nullptr) std::memcpy(options.id, &id, sizeof id);
   const Channel& channel = service.channel();
   const BlockName lone =
-      request.blocks.size() == 1 ? request.blocks.front() : BlockName{channel.rank()};
-  auto start = [&service, id, request = std::make_unique<Request>(std::move(request)),
-                priority = options.priority](Machine& machine, std::uint64_t sent_ask = 0) mutable {
+      request->blocks.size() == 1 ? request->blocks.front() : BlockName{channel.rank()};
+  auto start = [&service, id, request = std::move(request), priority = options.priority](
+                   Machine& machine, std::uint64_t sent_ask = 0) mutable {
     start_get(service, machine, id, std::move(request), priority, sent_ask);
   };
   if (lone.owner != channel.rank() && lone.owner < channel.size()) {
@@ -131,14 +145,18 @@ void Store::withdraw(BlockKey key) const {
 }
 
 GetId Store::get(Rank owner, BlockKey key, GetCallback callback, GetOptions options) const {
-  return post_get(*service_, {.blocks = {{owner, key}}, .take_one = std::move(callback)}, options);
+  auto request = std::make_unique<Request>();
+  request->blocks.push_back({owner, key});
+  request->take_one = std::move(callback);
+  return post_get(*service_, std::move(request), options);
 }
 
 GetId Store::get_all(std::vector<BlockName> blocks, GetAllCallback callback,
                      GetOptions options) const {
-  return post_get(*service_,
-                  {.blocks = {blocks.begin(), blocks.end()}, .take_all = std::move(callback)},
-                  options);
+  auto request = std::make_unique<Request>();
+  request->blocks.assign(blocks.begin(), blocks.end());
+  request->take_all = std::move(callback);
+  return post_get(*service_, std::move(request), options);
 }
 
 void Store::cancel(GetId get) const {
