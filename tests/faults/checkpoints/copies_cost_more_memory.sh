@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# K7 ("twice the size of its blocks, and four times during a save"). Each rank saves 256 MiB in parts of 4 MiB (control:
+# K7: during a save in which all has changed, the copies cost a rank four times its blocks. Each rank saves 256 MiB in parts of 4 MiB (control:
 # of 64 MiB). It may take an eighth more than that, beyond what the same job takes with a folder.
 source "$(dirname "$0")/../harness/disks.sh"
 build saver
