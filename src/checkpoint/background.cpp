@@ -57,12 +57,10 @@ void Background::write(Group& group, const Label& label, Share share, const Kept
   for (const auto& [part, each, block] : places)
     share.blocks.push_back({part, each->entries[block].key, each->bytes_of(block)});
   // A file gets a checksum of whatever is written, so damage must be found before it is published.
-  const auto require_sound = [&] {
-    const auto damaged = damaged_among(places, [&] { group.waiter().require_view(); });
-    if (!damaged.empty())
-      fail(ErrorCode::try_again, "the copy of part {} is damaged", damaged.front());
+  const auto check_blocks = [&] {
+    require_sound(places, ErrorCode::try_again, [&] { group.waiter().require_view(); });
   };
-  folder_.write(group, label, std::move(share), require_sound, is_called_off_);
+  folder_.write(group, label, std::move(share), check_blocks, is_called_off_);
   folder_.remove_previous(group);
 }
 

@@ -15,17 +15,24 @@ namespace {
   fail(ErrorCode::invalid_argument, "a block of part {} is unreadable", block.part);
 }
 
+[[noreturn]] void fail_as_changed(PartId part, BlockKey key) {
+  fail(ErrorCode::invalid_argument,
+       "the block with key {} of part {} has changed since it was pinned: give a block that "
+       "changes as `bytes`, or pin other memory for each of its versions",
+       key, part);
+}
+
 class Capture {
  public:
   Capture(std::span<const SavedBlock> blocks, Check check)
       : blocks_(blocks), check_(check), items_(blocks.size()), sizes_(blocks.size()) {}
 
-  KeptParts run(const KeptParts& last) {
+  Captured run(const KeptParts& last) {
     find_predecessors(last);
     compare();
     choose_memory();
     copy_and_sum();
-    return {parts_.begin(), parts_.end()};
+    return {{parts_.begin(), parts_.end()}, std::move(old_pins_)};
   }
 
  private:
@@ -37,6 +44,7 @@ class Capture {
     const KeptPart::Block* old = nullptr;
 
     bool is_old_memory = false;
+    bool is_old_pin = false;
     bool is_copied = false;
     std::atomic<bool> differs = false;
     std::atomic<std::uint64_t> sum = 0;
@@ -60,7 +68,10 @@ class Capture {
         item.old_entry = &old->entries[*place];
         item.old = &old->blocks[*place];
         item.is_old_memory = item.old->bytes.data() == blocks_[index].bytes.bytes().data();
-        sizes_[index] = item.old_entry->size;
+        item.is_old_pin = item.is_old_memory && blocks_[index].pinned &&
+                          item.old_entry->size >= KeptPart::least_shared_bytes;
+        if (item.is_old_pin) old_pins_.push_back({part, item.part, item.place});
+        sizes_[index] = item.is_old_pin ? 0 : item.old_entry->size;
       }
     }
   }
@@ -90,14 +101,12 @@ class Capture {
 
     for (std::size_t index = 0; index < items_.size(); ++index) {
       Item& item = items_[index];
+      if (item.is_old_pin) continue;
       if (item.old == nullptr || item.old_entry->key + item.sum != item.old_entry->checksum)
         item.differs = true;
       item.sum = 0;
-      if (!item.differs || !item.is_old_memory) continue;
-      fail(ErrorCode::invalid_argument,
-           "the block with key {} of part {} has changed since it was pinned: give a block that "
-           "changes as `bytes`, or pin other memory for each of its versions",
-           blocks_[index].key, blocks_[index].part);
+      if (item.differs && item.is_old_memory)
+        fail_as_changed(blocks_[index].part, blocks_[index].key);
     }
   }
 
@@ -146,11 +155,17 @@ class Capture {
   std::vector<Item> items_;
   std::vector<std::size_t> sizes_;  ///< How much of each block the present pass reads.
   std::map<PartId, std::shared_ptr<KeptPart>> parts_;
+  std::vector<BlockPlace> old_pins_;
 };
 
 }  // namespace
 
-KeptParts capture(std::span<const SavedBlock> blocks, const KeptParts& last, Check check) {
+void Captured::check_old_pins(Check check) const {
+  for (const auto& [part, kept, block] : damaged_among(old_pins, check))
+    fail_as_changed(part, kept->entries[block].key);
+}
+
+Captured capture(std::span<const SavedBlock> blocks, const KeptParts& last, Check check) {
   return Capture(blocks, check).run(last);
 }
 

@@ -4,9 +4,19 @@
 
 namespace landfall::checkpoint {
 
+struct Captured {
+  KeptParts parts{};
+  /// Those that the last checkpoint has pinned too. They have not been read.
+  std::vector<BlockPlace> old_pins{};
+
+  /// Throws `invalid_argument` if the program has written under one of those pins. No block is held
+  /// for this, so it can run while the others travel.
+  void check_old_pins(Check check) const;
+};
+
 /// Takes the program's blocks, which are sorted by part, into memory that a checkpoint may keep.
 /// It copies only those that are not pinned and that differ from their predecessors in `last`.
 /// Throws `invalid_argument` for a block that is unreadable, or has changed under its pin.
-KeptParts capture(std::span<const SavedBlock> blocks, const KeptParts& last, Check check);
+Captured capture(std::span<const SavedBlock> blocks, const KeptParts& last, Check check);
 
 }  // namespace landfall::checkpoint

@@ -67,8 +67,8 @@ void Copies::keep_only(const Label& label) {
 
 void Copies::drop_damaged(const Label& label, Check check) {
   const KeptParts parts = parts_of(label);
-  for (const PartId part : damaged_among(places_in(parts), check))
-    replace({label.nonce, part}, nullptr);
+  for (const BlockPlace& place : damaged_among(places_in(parts), check))
+    replace({label.nonce, place.part}, nullptr);
 }
 
 std::uint64_t Copies::take(const Piece& piece, std::span<const std::byte> bytes) {

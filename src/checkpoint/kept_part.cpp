@@ -151,7 +151,7 @@ std::vector<BlockPlace> places_in(const KeptParts& parts) {
   return places;
 }
 
-std::vector<PartId> damaged_among(std::span<const BlockPlace> places, Check check) {
+std::vector<BlockPlace> damaged_among(std::span<const BlockPlace> places, Check check) {
   std::vector<std::size_t> sizes;
   for (const BlockPlace& place : places) sizes.push_back(place.kept->bytes_of(place.block).size());
   std::vector<std::atomic<std::uint64_t>> sums(places.size());
@@ -164,13 +164,18 @@ std::vector<PartId> damaged_among(std::span<const BlockPlace> places, Check chec
   };
   for_each_slice(sizes, add, check);
 
-  std::vector<PartId> damaged;
+  std::vector<BlockPlace> damaged;
   for (std::size_t index = 0; index < places.size(); ++index) {
     const BlockEntry& entry = places[index].kept->entries[places[index].block];
     if (is_unreadable[index] || entry.key + sums[index] != entry.checksum)
-      damaged.push_back(places[index].part);
+      damaged.push_back(places[index]);
   }
   return damaged;
+}
+
+void require_sound(std::span<const BlockPlace> places, ErrorCode code, Check check) {
+  for (const BlockPlace& place : damaged_among(places, check))
+    fail(code, "the copy of part {} is damaged", place.part);
 }
 
 }  // namespace landfall::checkpoint

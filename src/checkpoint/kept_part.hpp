@@ -97,7 +97,9 @@ struct BlockPlace {
   std::size_t block = 0;
 };
 std::vector<BlockPlace> places_in(const KeptParts& parts);
-/// Reads all of these blocks. Returns the part of each whose checksum is wrong, in their order.
-std::vector<PartId> damaged_among(std::span<const BlockPlace> places, Check check);
+/// Reads all of these blocks. Returns those whose checksum is wrong, in their order.
+std::vector<BlockPlace> damaged_among(std::span<const BlockPlace> places, Check check);
+/// The same, but it throws `code` if there is one.
+void require_sound(std::span<const BlockPlace> places, ErrorCode code, Check check);
 
 }  // namespace landfall::checkpoint

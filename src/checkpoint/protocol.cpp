@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "checkpoint/capture.hpp"
 #include "checkpoint/failure.hpp"
 #include "checkpoint/inventory.hpp"
 #include "node/inner_posts.hpp"
@@ -243,8 +242,7 @@ std::vector<RestoredBlock> Protocol::read(const std::vector<PartId>& parts) {
     KeptParts kept = copies_->parts_of(last_);
     std::erase_if(kept,
                   [&](const auto& each) { return !std::ranges::binary_search(parts, each.first); });
-    if (const auto damaged = damaged_among(places_in(kept), check); !damaged.empty())
-      fail(ErrorCode::bad_checkpoint, "the copy of part {} is damaged", damaged.front());
+    require_sound(places_in(kept), ErrorCode::bad_checkpoint, check);
     for (const PartId part : parts)
       std::ranges::move(kept.at(part)->restored_as(part), std::back_inserter(blocks));
   });
@@ -315,13 +313,14 @@ void Protocol::save_in_folder(Save& save) {
 
 void Protocol::save_in_memory(Save& save) {
   // The copy comes before the members meet, so that none holds its blocks for a slower one.
-  KeptParts kept;
+  Captured captured;
+  KeptParts& kept = captured.parts;
   Error fault = prepare(save.blocks);
   if (save.to_folder && !folder_)
     fault = {ErrorCode::invalid_argument, "a save `to_folder` needs the option `folder`"};
   if (!fault) {
     fault = error_of([&] {
-      kept = capture(save.blocks, copies_->parts_of(last_), [this] { waiter_.require_view(); });
+      captured = capture(save.blocks, copies_->parts_of(last_), [this] { waiter_.require_view(); });
     });
   }
   save.release();
@@ -342,7 +341,7 @@ void Protocol::save_in_memory(Save& save) {
     }
   });
   parts_.note_planned(*group_, plan);
-  keep_on_two_hosts(plan.label, kept);
+  keep_on_two_hosts(plan.label, captured);
   written_ = {plan.label, background_
                               ? note_of(two_levels_note, TwoLevels{plan.label, status.standing})
                               : note_of(saved_note, plan.label)};
@@ -361,14 +360,16 @@ void Protocol::save_in_memory(Save& save) {
   throw_if(outcome);
 }
 
-void Protocol::keep_on_two_hosts(const Label& label, const KeptParts& kept) try {
-  copies_->add(label, kept);
+void Protocol::keep_on_two_hosts(const Label& label, const Captured& captured) try {
+  copies_->add(label, captured.parts);
+  const auto check_pins = [&] { captured.check_old_pins([this] { waiter_.require_view(); }); };
   const auto pass_on = [&] {
     if (handover_->pass_on_if_leaving(label)) return;
     fail(ErrorCode::try_again,
          "it is leaving, and those that stay have no room for its copies or are out of reach");
   };
-  pairs_ = spread(*group_, *copies_, {.label = label, .last = last_, .last_step = pass_on});
+  pairs_ = spread(*group_, *copies_,
+                  {.label = label, .last = last_, .meanwhile = check_pins, .last_step = pass_on});
 } catch (const Exception& error) {
   // No member commits after this, and the next save's copy needs the room.
   if (is_agreed(error.code())) copies_->keep_only(last_);

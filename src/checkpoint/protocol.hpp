@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "checkpoint/background.hpp"
+#include "checkpoint/capture.hpp"
 #include "checkpoint/copies.hpp"
 #include "checkpoint/group.hpp"
 #include "checkpoint/handover.hpp"
@@ -73,7 +74,7 @@ class Protocol {
   Plan agree_on_plan(Save& save);
   void save_in_folder(Save& save);
   void save_in_memory(Save& save);
-  void keep_on_two_hosts(const Label& label, const KeptParts& kept);
+  void keep_on_two_hosts(const Label& label, const Captured& captured);
   void commit_written();
   void repeat_failed_commit();
   void adopt(const Label& saved);

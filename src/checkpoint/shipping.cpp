@@ -61,7 +61,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   explicit Exchange(KeptParts held) : held_(std::move(held)) {}
 
   /// False if there was no memory for what was offered.
-  bool run(const Group& group, std::span<const Shipment> shipments, const KeptParts& last) {
+  bool run(const Group& group, std::span<const Shipment> shipments, const KeptParts& last,
+           Check meanwhile) {
     for (const Shipment& each : shipments) {
       if (each.blocks == 0 && each.to == group.seat())
         received.emplace(each.part, std::make_shared<KeptPart>(std::vector<BlockEntry>()));
@@ -82,6 +83,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     for (auto& [rank, route] : out_) posts.receive(rank, Posts::wants_tag, route.wants);
     posts.await();
     for (const auto& [rank, route] : out_) send_blocks(blocks, rank, route);
+    meanwhile();
     blocks.await();
     return has_room;
   }
@@ -182,12 +184,14 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 }  // namespace
 
 KeptParts ship(const Group& group, std::span<const Shipment> shipments, const KeptParts& held,
-               const KeptParts& last) {
+               const KeptParts& last, Check meanwhile) {
+  Error outcome_meanwhile;
   std::shared_ptr<Exchange> exchange;
   bool has_room = false;
   const Error error = error_of([&] {
     exchange = std::make_shared<Exchange>(held);
-    has_room = exchange->run(group, shipments, last);
+    has_room =
+        exchange->run(group, shipments, last, [&] { outcome_meanwhile = error_of(meanwhile); });
   });
   // Another member may be left waiting for a message, so this one must not try to agree with it.
   if (error.code == ErrorCode::no_room || is_agreed(error.code))
@@ -195,9 +199,9 @@ KeptParts ship(const Group& group, std::span<const Shipment> shipments, const Ke
   throw_if(error);
   if (!has_room) throw std::bad_alloc();
 
-  const auto damaged = damaged_among(exchange->arrivals, [&] { group.waiter().require_view(); });
-  if (!damaged.empty())
-    fail(ErrorCode::bad_checkpoint, "the copy of part {} is damaged", damaged.front());
+  throw_if(outcome_meanwhile);
+  require_sound(exchange->arrivals, ErrorCode::bad_checkpoint,
+                [&] { group.waiter().require_view(); });
   return exchange->received;
 }
 

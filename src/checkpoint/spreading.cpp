@@ -132,7 +132,8 @@ Pairs spread(Group& group, Copies& copies, const Spreading& spreading) {
     });
   }
   group.together([&] {
-    copies.add(label, ship(group, shipments, held, copies.parts_of(spreading.last)));
+    copies.add(label,
+               ship(group, shipments, held, copies.parts_of(spreading.last), spreading.meanwhile));
     copies.add(label, fetch_popular(group, label, to_fetch, check));
     copies.measure_room(group);
     spreading.last_step();

@@ -13,7 +13,8 @@ struct Spreading {
   Label label{};
   /// The checkpoint before, if any. A member is sent no block that it has of that.
   Label last{};
-  std::span<const PartId> wanted{};  ///< By this member, in rising order.
+  std::span<const PartId> wanted{};         ///< By this member, in rising order.
+  std::function<void()> meanwhile = [] {};  ///< Runs while the blocks travel.
   /// Runs once this member has its parts, and before the call returns on any member.
   std::function<void()> last_step{};
 };
