@@ -120,8 +120,12 @@ struct Collectives::State {
   }
 
   /// For an operation that is matched by its root and tag.
-  Setting tagged_setting(std::string_view kind, const Sources& guarded, Tag tag, Callback callback,
-                         PostOptions options) {
+  Setting tagged_setting(std::string_view kind, const Sources& guarded, Tag tag,
+                         std::size_t tile_bytes, Callback callback, PostOptions options) {
+    // A few numbers are a solver's dot product or its verdict. Anything more is a tile like others.
+    constexpr std::size_t most_bytes_of_a_few_numbers = 1 << 10;
+    if (options.priority == 0 && tile_bytes <= most_bytes_of_a_few_numbers)
+      options.priority = priority;
     return {.channel = channel,
             .registry = registry,
             .members = guarded,
@@ -180,7 +184,8 @@ void Collectives::all_gather_bytes(MutableBuffer values, std::span<const std::si
 void Collectives::reduce_bytes(const Sources& contributors, Tag tag, MutableBuffer tile,
                                Combiner combiner, Callback callback, PostOptions options) {
   auto [others, guarded] = state_->others_among(contributors);
-  Setting setting = state_->tagged_setting("reduce", guarded, tag, std::move(callback), options);
+  Setting setting = state_->tagged_setting("reduce", guarded, tag, tile.bytes().size(),
+                                           std::move(callback), options);
   Request request{Kind::reduce, tile.bytes(), {}, std::move(combiner)};
   if (std::string fault = fault_in(tag, request); !fault.empty()) {
     refuse(std::move(setting), std::move(fault));
@@ -191,7 +196,8 @@ void Collectives::reduce_bytes(const Sources& contributors, Tag tag, MutableBuff
 
 void Collectives::contribute_bytes(Rank owner, Tag tag, ConstBuffer values, Combiner combiner,
                                    Callback callback, PostOptions options) {
-  Setting setting = state_->tagged_setting("reduce", owner, tag, std::move(callback), options);
+  Setting setting = state_->tagged_setting("reduce", owner, tag, values.bytes().size(),
+                                           std::move(callback), options);
   const std::span bytes(const_cast<std::byte*>(values.bytes().data()), values.bytes().size());
   Request request{Kind::reduce, bytes, {}, std::move(combiner)};
   if (std::string fault = fault_in(tag, request); !fault.empty()) {
@@ -207,7 +213,8 @@ void Collectives::contribute_bytes(Rank owner, Tag tag, ConstBuffer values, Comb
 void Collectives::multicast(const Sources& receivers, Tag tag, ConstBuffer tile, Callback callback,
                             PostOptions options) {
   const auto [others, guarded] = state_->others_among(receivers);
-  Setting setting = state_->tagged_setting("multicast", guarded, tag, std::move(callback), options);
+  Setting setting = state_->tagged_setting("multicast", guarded, tag, tile.bytes().size(),
+                                           std::move(callback), options);
   if (std::string fault = fault_in(tag, tile.bytes()); !fault.empty()) {
     refuse(std::move(setting), std::move(fault));
   } else {
@@ -219,8 +226,8 @@ void Collectives::receive_multicast(Rank root, const Sources& receivers, Tag tag
                                     MutableBuffer buffer, Callback callback, PostOptions options) {
   const Rank self = state_->channel.rank();
   const Sources& meant = state_->meant_by(receivers);
-  Setting setting =
-      state_->tagged_setting("multicast", with(meant, root), tag, std::move(callback), options);
+  Setting setting = state_->tagged_setting("multicast", with(meant, root), tag,
+                                           buffer.bytes().size(), std::move(callback), options);
   if (std::string fault = fault_in(tag, buffer.bytes()); !fault.empty()) {
     refuse(std::move(setting), std::move(fault));
   } else if (self == root || !meant.contains(self)) {

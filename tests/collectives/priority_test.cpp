@@ -49,6 +49,19 @@ TEST(ByDefault, ALargeSumPassesRecords) {
   behind_records([](Node& node) { return sum(node, 40'000); }, passed_them);
 }
 
+TEST(ByDefault, AFewNumbersPassRecordsToARootAndBack) {
+  behind_records(
+      [](Node& node) {
+        Collectives& group = node.collectives();
+        const std::vector one{1.0};
+        const bool is_root = node.rank() == 0;
+        wait_for({is_root ? reduce(group, 1, 0, one, Reduce::sum)
+                          : contribute(group, 0, 0, one, Reduce::sum)});
+        return is_root ? multicast(group, 1, 0, pattern(8)) : receive_multicast(group, 0, 1, 0, 8);
+      },
+      passed_them);
+}
+
 TEST(AnUrgentReceiver, DoesNotWaitForTheRecordsOfARoutineRoot) {
   behind_records(
       [](Node& node) {
