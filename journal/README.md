@@ -96,6 +96,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Bounding the early messages of StarPU-MPI programs](starpu-mpi.md)
 - [StarPU's idle workers give way](starpu-idle-workers.md)
 - [Sums: a butterfly for large arrays, and a tree for small ones](sums.md)
+- [What sums, gets and multicasts waited for](waits-of-sums-and-gets.md)
 - [Watching a job](watching-a-job.md)
 
 ## Checking
