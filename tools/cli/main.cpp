@@ -52,7 +52,6 @@ int dispatch(int argc, char** argv) {
   add_keeper_command(app);
   add_retire_command(app);
   add_abort_command(app);
-  add_judge_command(app);
   add_generate_command(app);
   add_prepare_command(app);
   add_replay_command(app);

@@ -11,6 +11,7 @@
 #include "launch/local_job.hpp"
 #include "launch/path_options.hpp"
 #include "launch/remote_job.hpp"
+#include "launch/task_job.hpp"
 #include "launch/time_slice.hpp"
 
 namespace landfall::cli {
@@ -35,6 +36,7 @@ struct RunArguments {
   std::optional<unsigned> fan_out;
   std::string host;
   std::string link_format;
+  unsigned restarts_per_task = 0;
 };
 
 constexpr unsigned usual_restarts = 10;
@@ -95,9 +97,18 @@ int be_an_agent(const RunArguments& arguments) {
     launch::serve_launcher();
     return EXIT_SUCCESS;
   }
-  if (!arguments.hosts_file) throw CLI::RequiredError("--hosts");
   if (arguments.program.empty()) throw CLI::RequiredError("program");
-  return launch::run_as_listed_agent(spec_of(arguments), arguments.host);
+  if (arguments.hosts_file) return launch::run_as_listed_agent(spec_of(arguments), arguments.host);
+  if (!launch::is_a_supervised_task()) throw CLI::RequiredError("--hosts");
+  if (arguments.ranks != 0 || arguments.restart || arguments.recovery.is_on() ||
+      !arguments.stage.empty() || !arguments.job_dir.empty())
+    throw CLI::ValidationError("under `landfall supervise`, an agent takes no options");
+  return launch::run_as_task(arguments.program);
+}
+
+int supervise(const RunArguments& arguments) {
+  return launch::supervise_tasks(
+      {arguments.program, arguments.job_dir, arguments.ranks, arguments.restarts_per_task});
 }
 
 /// Those that say what the job is. Returns `--hosts`.
@@ -196,6 +207,17 @@ void add_run_command(CLI::App& app, std::span<char*> words) {
       ->type_name("NAME");
   agent.add_option("--link", arguments->link_format)->group("");
   add_program(agent, words, arguments, be_an_agent);
+
+  CLI::App& batch =
+      *app.add_subcommand("supervise", "Run an srun whose tasks are agents, and supervise the job");
+  batch.add_option("--job-dir", arguments->job_dir, "A new folder that all nodes share")
+      ->type_name("DIR")
+      ->required();
+  batch.add_option("-n,--tasks", arguments->ranks, "The step's tasks (default: the job's)")
+      ->check(CLI::Range(Rank{1}, max_ranks));
+  batch.add_option("--restarts-per-task", arguments->restarts_per_task,
+                   "The job may have so many restarts in an hour for each task");
+  add_program(batch, words, arguments, supervise)->required();
 }
 
 }  // namespace landfall::cli

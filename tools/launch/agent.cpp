@@ -30,6 +30,9 @@ constexpr auto time_for_a_call = 2s;
 constexpr auto pause_between_calls = 250ms;
 /// One that cannot call the supervisor by then is started again, with a carrier of its own.
 constexpr auto time_to_call_from_a_tree = 10s;
+/// Slurm signals a task's processes in any order, so a rank may have failed because the job is being
+/// ended. A restart waits so long.
+constexpr auto time_for_slurms_signal = 500ms;
 /// By then an agent that has gone from its place is no longer heard there.
 constexpr auto time_to_take_a_place = 2 * longest_lull;
 
@@ -59,7 +62,6 @@ class Agent {
   /// `carrier` is null unless it leads to the supervisor.
   Agent(AgentSetup setup, std::shared_ptr<Carrier> carrier)
       : setup_(std::move(setup)),
-        is_launchers_(setup_.launch != 0),
         hello_{.life = bootstrap::random_value<std::uint64_t>() | 1,
                .launch = setup_.launch,
                .hosts = setup_.hash_of_layout(),
@@ -79,7 +81,7 @@ class Agent {
     while (!is_done()) {
       rpc_.wait(Clock::now() + tick, poller_.signal());
       while (!poller_.take().empty()) continue;
-      for (const int number : signals_.take(Clock::now())) handle_signal(number);
+      take_signals(0s);
       // It counts only time in which it runs, so that a pause of its whole host ends nothing.
       silence_ += std::min<Clock::duration>(Clock::now() - looked_at_, pulse_period);
       looked_at_ = Clock::now();
@@ -145,6 +147,8 @@ class Agent {
     } else if (order.kind == Kind::start_agent) {
       start_agent(order.rank, order.process);
     } else {
+      if (order.kind == Kind::start && order.process > 1 && setup_.is_task)
+        take_signals(time_for_slurms_signal);
       ranks_.obey(order);
     }
   }
@@ -167,14 +171,22 @@ class Agent {
     return true;
   }
 
+  void take_signals(Clock::duration duration) {
+    const Clock::time_point end = Clock::now() + duration;
+    do {
+      for (const int number : signals_.take(end)) handle_signal(number);
+    } while (Clock::now() < end);
+  }
+
   void handle_signal(int number) {
     // A hang-up of the launcher's ssh ends only that carrier.
-    if (number == SIGCHLD || number == SIGTSTP || (number == SIGHUP && is_launchers_)) return;
-    if (number == SIGUSR1 || number == SIGUSR2) return ranks_.signal(number);
-    if (std::exchange(leaves_for_, number) != 0) return ranks_.end_all();
+    if (number == SIGCHLD || number == SIGTSTP || (number == SIGHUP && setup_.attempt > 0)) return;
+    if (!setup_.is_task) ranks_.signal(number);
+    if (number == SIGUSR1 || number == SIGUSR2) return;
     link_.send({Kind::leaving});
     ranks_.refuse_more(number);
-    ranks_.signal(number);
+    if (setup_.is_task) return;  // Slurm decides how long the rank has.
+    if (std::exchange(leaves_for_, number) != 0) ranks_.end_all();
     ranks_.signal(SIGCONT);
   }
 
@@ -215,7 +227,7 @@ class Agent {
 
   [[nodiscard]] Clock::duration patience() const {
     if (is_welcome() || setup_.is_direct) return std::chrono::seconds(setup_.patience);
-    if (is_launchers_) return time_to_call_from_a_tree;
+    if (setup_.attempt > 0) return time_to_call_from_a_tree;
     return bootstrap::join_timeout_from_environment();
   }
 
@@ -226,7 +238,6 @@ class Agent {
 
   SignalQueue signals_{{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2}};
   AgentSetup setup_;
-  bool is_launchers_;
   Hello hello_;
   Poller poller_;
   bootstrap::RpcLoop rpc_{setup_.key()};

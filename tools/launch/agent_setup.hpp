@@ -10,8 +10,8 @@
 
 namespace landfall::launch {
 
-/// All that an agent runs and how. It comes from its command line or its standard input, and never
-/// over the network, so nobody there can make it run anything else.
+/// All that an agent runs and how. It comes from its command line, its standard input or a private
+/// file, and never over its link, so nobody there can make it run anything else.
 struct AgentSetup {
   Command command;
   std::string folder;     ///< The working folder.
@@ -30,6 +30,9 @@ struct AgentSetup {
   std::uint64_t launch = 0;   ///< 0 if the supervisor is yet to name it.
   /// Whether its standard streams lead to the supervisor.
   bool is_direct = false;
+  /// A task of Slurm has one rank at a time, which shares its streams and gets the same signals. That
+  /// finds its job by `variables` alone.
+  bool is_task = false;
 
   // For starting other agents.
   Command remote_start;

@@ -52,7 +52,8 @@ Agents::Agents(Plan plan, Handlers handlers)
   }
 }
 
-void Agents::begin(const Environment& variables) {
+void Agents::begin(const Environment& variables, const std::optional<ProcessSpec>& step) {
+  if (step) step_.emplace(*step);
   for (const auto& [name, value] : variables) plan_.setup.variables[name] = value;
   thread_ = std::jthread(std::bind_front(&Agents::serve, this));
 }
@@ -140,6 +141,7 @@ void Agents::give_up(Place place, const Exit& exit, const std::string& cause) {
   Seat& seat = seats_[place];
   if (seat.link.carrier()) seat.link.carrier()->close();
   seat = {.attempt = seat.attempt, .heard_bytes = seat.heard_bytes};
+  is_any_lost_ = true;
   handlers_.on_loss(place, exit, cause);
 }
 
@@ -191,6 +193,7 @@ std::optional<Agents::Place> Agents::take_hello(const std::shared_ptr<Carrier>& 
   if (seat.hello && seat.hello->life != hello.life)
     give_up(hello.place, {no_connection}, "a new agent has taken its place");
   if (seat.hello && seat.hello->carriers > hello.carriers) return std::nullopt;
+  has_any_come_ = true;
   seat.hello = hello;
   seat.parent.reset();
   seat.closed_for = {};
@@ -229,6 +232,9 @@ void Agents::look_at(Place place, Clock::duration since_last_look) {
   } else if (seat.parent) {
     if (!seats_[*seat.parent].has_link) stand_in_for_parent(place);
   } else if (!seat.start) {
+    if (const std::optional<Exit> exit = step_ ? step_->wait_for({}) : std::nullopt)
+      return give_up(place, exit->ok() ? Exit{no_connection} : *exit, "srun " + exit->describe());
+    if (step_ && !has_any_come_) seat.silence = {};  // It may wait for its nodes.
     if (seat.silence > time_to_come_) give_up(place, {no_connection}, "it has not called");
   } else if (const std::optional<Exit> exit = seat.start->process().wait_for({})) {
     read_start(place);
@@ -243,7 +249,10 @@ void Agents::look_at(Place place, Clock::duration since_last_look) {
 std::pair<bool, bool> Agents::look_at_the_end(Place place, int& status, Printer& errors) {
   Seat& seat = seats_[place];
   const bool is_heard = seat.link.is_open() && seat.silence < time_to_call_again;
-  if (!is_present(place) || (seat.link.is_open() && !is_heard)) return {false, false};
+  if (!is_present(place) || (seat.link.is_open() && !is_heard)) {
+    is_any_lost_ = is_any_lost_ || seat.has_link;
+    return {false, false};
+  }
   if (!seat.start) return {is_heard, false};
   const bool has_carried = seat.link.carrier() == seat.start->carrier();
   const std::optional<Exit> exit = seat.start->process().wait_for({});
@@ -272,12 +281,17 @@ int Agents::conclude(int status, Printer& errors) {
       is_any_left = is_any_left || is_left;
       must_wait = must_wait || is_needed;
     }
+    // It has the last output to write, but waits minutes for a node that is lost.
+    if (step_ && !step_->wait_for({})) {
+      is_any_left = true;
+      must_wait = !is_any_lost_;
+    }
     if (!is_any_left || (Clock::now() >= end && !must_wait)) return status;
     if (Clock::now() >= end && !std::exchange(is_late, true))
-      errors.say("every rank has finished; waiting for ssh or --remote-start to exit");
+      errors.say("every rank has finished; waiting for the command that started them to exit");
     lock.unlock();
     for (const int number : signals.take(Clock::now() + 10ms)) {
-      if (number != SIGCHLD) return status == 0 ? 128 + number : status;
+      if (number != SIGCHLD && !step_) return status == 0 ? 128 + number : status;
     }
     lock.lock();
   }

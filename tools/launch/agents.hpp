@@ -39,8 +39,8 @@ class Agents {
 
   /// It listens at once, and serves from `begin` on.
   Agents(Plan plan, Handlers handlers);
-  /// `variables` are added to those of the setup.
-  void begin(const Environment& variables);
+  /// `variables` are added to those of the setup. A `step` starts all agents, once.
+  void begin(const Environment& variables, const std::optional<ProcessSpec>& step = {});
   /// No handler is called after this, which must not have the mutex.
   void stop() { thread_ = {}; }
 
@@ -59,6 +59,8 @@ class Agents {
     return seats_[place].has_link && !is_present(place);
   }
   [[nodiscard]] bool starts_agent_in(Place place) const { return place < setup().logins.size(); }
+  /// Whether the place has an agent, or may get another.
+  [[nodiscard]] bool is_usable(Place place) const { return !step_ || seats_[place].has_link; }
   [[nodiscard]] Clock::duration silence_of(Place place) const { return seats_[place].silence; }
   /// Counts the bytes that have come from its agents.
   [[nodiscard]] std::uint64_t heard_from(Place place) const { return seats_[place].heard_bytes; }
@@ -111,6 +113,9 @@ class Agents {
   std::vector<Seat> seats_;
   std::map<std::uint64_t, Caller> callers_;  ///< Their keys follow those of the places.
   std::uint64_t next_key_ = plan_.places;
+  std::optional<Process> step_;
+  bool has_any_come_ = false;
+  bool is_any_lost_ = false;
   Clock::duration time_to_come_;
   std::optional<int> status_;
   std::jthread thread_;

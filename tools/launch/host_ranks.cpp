@@ -33,6 +33,7 @@ HostRanks::HostRanks(const AgentSetup& setup, Link& link, const Poller& poller)
 /// A cleaner of TMPDIR may take them, or their folder.
 void HostRanks::write_files(bool only_missing) {
   bootstrap::PrivateFolder folder(guardian_.scratch());
+  if (setup_.is_task) return;
   folder.claim();
   for (const auto& [name, text] : {std::pair<const char*, const std::string*>{"moves", &moves_},
                                    {"secret", &setup_.secret},
@@ -68,9 +69,10 @@ Environment HostRanks::variables_of(Rank rank, const Child& child) const {
   const fs::path& folder = guardian_.scratch();
   Environment variables = setup_.variables;
   variables["LANDFALL_RANK"] = std::to_string(rank);
-  variables["LANDFALL_JOB_ID"] = setup_.id_of_ranks();
   variables[bootstrap::notes_variable] = file_of(rank, "notes");
   if (child.number > 1) variables["LANDFALL_RESTARTED"] = "1";
+  if (setup_.is_task) return variables;
+  variables["LANDFALL_JOB_ID"] = setup_.id_of_ranks();
   variables["LANDFALL_LAUNCH"] = fmt::format("{:016x}", setup_.launch);
   variables["LANDFALL_SECRET_FILE"] = folder / "secret";
   variables["LANDFALL_HOSTS"] = folder / "hosts";
@@ -94,8 +96,7 @@ void HostRanks::start(const Message& order) {
   }
 }
 
-void HostRanks::spawn(Rank rank, Child& child) {
-  for (const char* ending : {"notes", "notes.stage", "out"}) fs::remove(file_of(rank, ending));
+std::array<os::Descriptor, 2> HostRanks::open_streams(Rank rank, Child& child) const {
   std::array<os::Descriptor, 2> childs_ends;
   for (std::size_t stream = 0; stream < childs_ends.size(); ++stream) {
     Pipe pipe = Pipe::open();
@@ -109,9 +110,17 @@ void HostRanks::spawn(Rank rank, Child& child) {
   const fs::path own = "/proc" / fs::read_symlink("/proc/self", lacks_proc);
   fs::create_symlink(own / "fd" / std::to_string(child.streams[0].pipe.get()),
                      file_of(rank, "out"));
+  return childs_ends;
+}
+
+void HostRanks::spawn(Rank rank, Child& child) {
+  for (const char* ending : {"notes", "notes.stage", "out"}) fs::remove(file_of(rank, ending));
+  const auto childs_ends =
+      setup_.is_task ? std::array<os::Descriptor, 2>{} : open_streams(rank, child);
   child.process.emplace(ProcessSpec{.command = setup_.command,
                                     .environment = variables_of(rank, child),
-                                    .registry = guardian_.registry(),
+                                    .input = setup_.is_task ? STDIN_FILENO : -1,
+.registry = guardian_.registry(),
                                     .pid_variable = bootstrap::pid_variable,
                                     .open_outputs = {childs_ends[0].get(), childs_ends[1].get()},
                                     .has_own_session = true});

@@ -43,6 +43,8 @@ class HostRanks {
   };
 
   void start(const Message& order);
+  /// Returns the ends for the process.
+  std::array<os::Descriptor, 2> open_streams(Rank rank, Child& child) const;
   void spawn(Rank rank, Child& child);
   [[nodiscard]] Environment variables_of(Rank rank, const Child& child) const;
   /// With `takes_all`, it ignores the room, and so sends all that is in the pipes.

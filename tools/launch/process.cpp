@@ -93,7 +93,7 @@ void continue_in_new_session(int registry, int failure_pipe) {
 
   struct sigaction standard {};
   standard.sa_handler = SIG_DFL;
-  for (int number = 1; number < SIGRTMIN; ++number) ::sigaction(number, &standard, nullptr);
+  for (int number = 1; number < NSIG; ++number) ::sigaction(number, &standard, nullptr);
   sigset_t none;
   ::sigemptyset(&none);
   ::pthread_sigmask(SIG_SETMASK, &none, nullptr);

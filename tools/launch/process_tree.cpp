@@ -28,19 +28,16 @@ std::vector<fs::path> entries_of(const fs::path& folder) {
 
 std::vector<fs::path> threads_of(pid_t process) { return entries_of(folder_of(process) / "task"); }
 
-/// Such as R or T. 0 if the process has gone.
-char letter_of(pid_t process) {
-  const std::string line = contents_of(folder_of(process) / "stat");
-  const std::size_t name_end = line.rfind(") ");
-  return name_end == std::string::npos ? '\0' : line[name_end + 2];
-}
-
 bool is_proc_ours() {
   std::error_code error;
   return fs::read_symlink("/proc/self", error) == std::to_string(::getpid());
 }
 
-bool is_stopped(pid_t process) { return letter_of(process) == 'T'; }
+bool is_stopped(pid_t process) {
+  const std::string line = contents_of(folder_of(process) / "stat");
+  const std::size_t name_end = line.rfind(") ");
+  return name_end != std::string::npos && line[name_end + 2] == 'T';
+}
 
 bool has_a_node(pid_t process) {
   return std::ranges::any_of(threads_of(process), [](const fs::path& thread) {
@@ -99,15 +96,6 @@ std::set<pid_t> groups_in(const std::set<pid_t>& sessions) {
     if (const pid_t group = ::getpgid(*process); group > 1) groups.insert(group);
   }
   return groups;
-}
-
-std::string stop_that_holds(pid_t shell, pid_t joined) {
-  if (!is_proc_ours()) return {};
-  for (const pid_t child : children_of(shell)) {
-    if (is_stopped(shell) && letter_of(child) == 'Z') return state_of(shell);
-    if (std::string stop = stop_below(child, joined); !stop.empty()) return stop;
-  }
-  return {};
 }
 
 std::optional<std::chrono::milliseconds> StopWatch::look(pid_t child, const fs::path& notes) {

@@ -16,10 +16,6 @@ namespace landfall::launch {
 /// The process groups in these POSIX sessions.
 std::set<pid_t> groups_in(const std::set<pid_t>& sessions);
 
-/// Empty unless a signal keeps a task's `shell` from ending, by having stopped its child, or a
-/// descendant that has a node or has `joined`. The text changes whenever that process has run.
-std::string stop_that_holds(pid_t shell, pid_t joined);
-
 /// Tells a rank's parent whether a signal keeps it stopped.
 ///
 /// That is so if the signal has stopped the parent's child, or a descendant that has or had a node.

@@ -140,7 +140,10 @@ std::string as_hosts_file(std::span<const HostSlot> slots) {
   std::string text;
   for (const HostSlot& slot : slots) {
     text += slot.host.find(':') == std::string::npos ? slot.host : '[' + slot.host + ']';
-    text += slot.port == 0 ? " slots=1\n" : fmt::format(":{} slots=1\n", slot.port);
+    text += slot.port == 0 ? " slots=1" : fmt::format(":{} slots=1", slot.port);
+    // A table may name a rack in any way, and only the difference between two names counts.
+    if (!slot.rack.empty()) text += fmt::format(" rack={:x}", bootstrap::hash_of_stage(slot.rack));
+    text += '\n';
   }
   return text;
 }

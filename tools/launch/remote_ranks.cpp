@@ -113,7 +113,8 @@ bool RemoteRanks::is_host_well(const Ending& ending) {
 
 bool RemoteRanks::can_restart(Rank rank) {
   const std::scoped_lock lock(agents_.mutex());
-  return !hosts_[ranks_[rank].berth.place].is_leaving;
+  const Place place = ranks_[rank].berth.place;
+  return !hosts_[place].is_leaving && agents_.is_usable(place);
 }
 
 std::optional<std::string> RemoteRanks::move(Rank rank, bool is_host_lost) {

@@ -32,6 +32,13 @@ int open_pipe() {
 
 }  // namespace
 
+std::vector<int> slurms_warnings() {
+  std::vector<int> numbers{SIGUSR1, SIGUSR2, SIGALRM, SIGURG, SIGXCPU,
+                           SIGVTALRM, SIGPROF, SIGIO, SIGPWR};
+  for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) numbers.push_back(number);
+  return numbers;
+}
+
 SignalQueue::SignalQueue(const std::vector<int>& signal_numbers) {
   static const int read_end = open_pipe();
   read_end_ = read_end;

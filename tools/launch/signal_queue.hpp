@@ -10,6 +10,9 @@
 
 namespace landfall::launch {
 
+/// The signals, other than those that end a job, with which Slurm can be told to warn one.
+std::vector<int> slurms_warnings();
+
 /// Catches signals, on whichever thread they land, for as long as it lives. One at a time.
 class SignalQueue {
  public:

@@ -37,10 +37,19 @@ constexpr auto stop_beyond_timeout = 2500ms;
 /// The ranks that fail after these most likely do so because of them.
 constexpr unsigned failures_named = 8;
 
+std::vector<int> signals_for(const Supervision& supervision) {
+  std::vector<int> numbers =
+      supervision.is_under_slurm ? slurms_warnings() : std::vector{SIGUSR1, SIGUSR2};
+  numbers.insert(numbers.end(), {SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP});
+  return numbers;
+}
+
 class Supervisor {
  public:
   Supervisor(Ranks& ranks, const Supervision& supervision)
-      : ranks_(ranks),
+      : signals_(signals_for(supervision)),
+        is_under_slurm_(supervision.is_under_slurm),
+        ranks_(ranks),
         start_(supervision.start),
         log_(supervision.log),
         on_roster_(supervision.on_roster),
@@ -78,6 +87,10 @@ class Supervisor {
 
   void say(const std::string& message) { errors_.say(message); }
 
+  [[nodiscard]] bool is_recovering() const {
+    return phase_ == Phase::running && interrupted_by_ == 0;
+  }
+
   /// False if a signal has ended the job first.
   bool start_ranks() {
     for (Rank rank = 0; rank < ranks_.size(); ++rank) {
@@ -96,7 +109,7 @@ class Supervisor {
     next_look_for_stops_ = Clock::now() + stop_period;
     const membership::Job* const job = log_ != nullptr ? log_->job() : nullptr;
     const bool can_replace =
-        phase_ == Phase::running && restarts_.left() > 0 && (job == nullptr || !job->is_done());
+        is_recovering() && restarts_.left() > 0 && (job == nullptr || !job->is_done());
     const bool have_some_ended = live_.size() + left_out_.size() < ranks_.size();
     std::map<Rank, std::chrono::milliseconds> stopped;
     for (const Rank rank : can_replace || have_some_ended ? live_ : std::set<Rank>{}) {
@@ -365,31 +378,38 @@ class Supervisor {
 
   void handle_exit(Ending end) {
     if (interrupted_by_ != 0 || phase_ > Phase::reporting) end.cause = Cause::launcher;
-    if (!end.exit.ok() && phase_ == Phase::running) end.remedy = recover_from(end);
+    if (!end.exit.ok() && is_recovering()) end.remedy = recover_from(end);
     endings_.push_back(end);
     if (end.remedy != Remedy::none) return;
     live_.erase(end.rank);
     if (end.exit.ok()) return;
     if (end.cause != Cause::launcher && ++failures_ <= failures_named) say(end.describe());
-    if (phase_ == Phase::running) escalate();
+    if (phase_ == Phase::running && !is_under_slurm_) escalate();
   }
 
   void handle_signal(int number) {
     switch (number) {
       case SIGCHLD:
         break;
-      case SIGUSR1:
-      case SIGUSR2:
-        ranks_.pass_on(number, /*ends_the_job=*/false);
-        break;
       case SIGTSTP:
-        pause_job();
+        if (!is_under_slurm_) pause_job();
+        break;
+      case SIGHUP:
+      case SIGINT:
+      case SIGQUIT:
+      case SIGTERM:
+        interrupt(number);
         break;
       default:
-        if (phase_ == Phase::killing) kill_ranks();
-        pass_on_and_wake(number);
-        if (std::exchange(interrupted_by_, number) != 0 || phase_ == Phase::running) escalate();
+        ranks_.pass_on(number, /*ends_the_job=*/false);
     }
+  }
+
+  void interrupt(int number) {
+    if (phase_ == Phase::killing) kill_ranks();
+    pass_on_and_wake(number);
+    const bool is_repeated = std::exchange(interrupted_by_, number) != 0;
+    if (!is_under_slurm_ && (is_repeated || phase_ == Phase::running)) escalate();
   }
 
   void pause_job() {
@@ -433,7 +453,8 @@ class Supervisor {
   }
 
   Printer errors_{stderr};
-  SignalQueue signals_{{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2}};
+  SignalQueue signals_;
+  bool is_under_slurm_;
   Ranks& ranks_;
   std::function<void(Rank)> start_;
   LaunchLog* log_;

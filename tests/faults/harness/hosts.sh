@@ -47,7 +47,10 @@ lose_node() {
   kill -s STOP "${lost[@]}" && kill -s KILL "${lost[@]}"
   scontrol update nodename="$1" state=down reason=lost  # As Slurm does after SlurmdTimeout.
 }
-export -f lose_node
+# have_ended RANK...: whether the processes that the files pid.RANK name have.
+have_ended() { for rank; do [[ -s pid.$rank && ! -e /proc/$(<"pid.$rank") ]] || return; done; }
+queue_is_empty() { [[ -z $(squeue --noheader) ]]; }
+export -f lose_node have_ended queue_is_empty
 
 # From Slurm 23.02, srun exits with 1 if a node of its step has failed. This gives any release that behaviour.
 fail_steps_as_slurm_23() {

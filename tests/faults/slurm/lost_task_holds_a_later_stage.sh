@@ -7,7 +7,7 @@ chmod 755 .  # munged wants every folder above its socket to be open.
 cat >script <<'END'
 #!/bin/sh
 echo $PPID $$ >"task.$SLURM_PROCID"
-[ -z "$LANDFALL_RESTARTED" ] || { touch restarted; exec sleep 100; }
+[ -z "$LANDFALL_RESTARTED" ] || { [ "$SLURM_PROCID" = 0 ] || exit 0; touch restarted; exec sleep 100; }
 for stage in one two; do
   [ $stage = one ] || export LANDFALL_JOIN_TIMEOUT=15
   LANDFALL_STAGE=$stage landfall replay graph.csv --workers 1 --checkpoint-every 0.1 >>"$stage.log" 2>&1 &
@@ -23,8 +23,8 @@ control || { kill -s KILL "$(<pid.0)" && within 30 test -e restarted; } || exit 
 kill -s KILL $(<task.0) "$(<pid.0)" 2>/dev/null
 within 60 has two.log 'saved [0-9]' || exit 2
 kill -s STOP "$(<pid.1)"
-within 60 have 3 'landfall-1.0/succeeded-*' || exit 2
-within 35 has log 'ending the tasks' || exit 3
+within 60 have_ended 2 3 4 || exit 2
+within 35 queue_is_empty || exit 3
 END
 export -f within has have control
 "$CHECKOUT/scripts/with-slurm" bash operate

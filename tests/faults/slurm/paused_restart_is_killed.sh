@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Rank 0 is killed, and its restarted script is stopped until the others have finished. It then stores the results for 22 s, beside a
-# child that it keeps stopped, and must be left to do so. CONTROL: nothing is stopped.
+# Rank 0 is killed, and its restarted script is stopped for 4 s. Once the others have finished, it stores the results for 22 s,
+# beside a child that it keeps stopped, and must be left to do so. CONTROL: nothing is stopped.
 source "$(dirname "$0")/../harness/graphs.sh"
 chain graph.csv 3 1500
 chmod 755 .  # munged wants every folder above its socket to be open.
@@ -20,10 +20,10 @@ cat >operate <<'END'
 RESTARTS=1 sbatch --wait --ntasks=3 --output=log "$CHECKOUT/examples/slurm/job.sbatch" ./script &
 within 30 has log 'saved [0-9]' || exit
 kill -s KILL "$(<pid.0)"
-control || within 60 test -e landfall-1.0/stopped-0 || exit
-within 60 have 2 'landfall-1.0/succeeded-*' || exit
+is_stopped() { has "/proc/$(<pid.0)/status" '^State:.T'; }
+control || { within 60 is_stopped && sleep 4 && kill -s CONT "$(<pid.0)"; } || exit
+within 60 have_ended 1 2 || exit
 touch solved
-kill -s CONT "$(<pid.0)"
 wait $!
 END
 export -f within has have control

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# A model-made test of the Slurm recipe. A node is cut off from Slurm and from the job, but still has the file server, where its
-# task records a failure. The job finishes on the other node, so Slurm must record 0. srun behaves as from Slurm 23.02.
+# A model-made test of the Slurm recipe. A rank is killed on a node that Slurm then loses, before srun has heard
+# of that task's end. The job finishes on the other node, so Slurm must record 0. srun behaves as from Slurm 23.02.
 # CONTROL: as the installed release does.
 source "$(dirname "$0")/../harness/hosts.sh"
 build ../launcher/program
@@ -13,7 +13,7 @@ daemon=$(<joined.2)
 until [[ $(<"/proc/$daemon/comm") == slurmstepd ]]; do daemon=$(($(ps -o ppid= "$daemon"))); done
 kill -s STOP "$daemon"
 kill -s KILL "$(<joined.2)"
-until compgen -G 'landfall-*/over-2' >recorded; do sleep 0.05; done
+until grep 'rank 2 was ended' log >recorded; do sleep 0.05; done
 lose_node n2 "$daemon"
 wait $!
 END

@@ -6,8 +6,7 @@ source "$(dirname "$0")/../harness/hosts.sh"
 build ../launcher/program
 chmod 755 .  # munged wants every folder above its socket to be open.
 cat >inside <<'END'
-[[ -z ${WITHOUT_COMMAND:-} ]] || PATH=${PATH/"$INSTALLED:"} KIND=plain
-KIND=${KIND:-view} FAILS=1 DELAY_MS=100000 sbatch --wait --nodes=2 --ntasks-per-node=1 --output=log \
+KIND=view FAILS=1 DELAY_MS=100000 sbatch --wait --nodes=2 --ntasks-per-node=1 --output=log \
   "$CHECKOUT/examples/slurm/job.sbatch" ./program parts &
 until [[ -s part.0 && -s joined.1 ]]; do sleep 0.05; done
 if [[ $CONTROL == 0 ]]; then
@@ -18,8 +17,8 @@ fi
 wait $!
 END
 fail_steps_as_slurm_23
-INSTALLED=$prefix/bin timeout 100 "$CHECKOUT/scripts/with-slurm" bash inside
+timeout 100 "$CHECKOUT/scripts/with-slurm" bash inside
 code=$?
-{ has log 'Node failure on n2|task 1: Exited' && [[ ! -e part.1 ]] && ((code != 124)); } || broken "the node was not lost in time"
+{ has log 'Node failure on n2|rank 1 was ended' && [[ ! -e part.1 ]] && ((code != 124)); } || broken "the node was not lost in time"
 ((code != 0)) || bug "rank 1 never wrote its part, yet Slurm records 0"
 holds "the job ends with $code"

@@ -7,7 +7,7 @@ chmod 755 .  # munged wants every folder above its socket to be open.
 cat >task <<'END'
 LANDFALL_STAGE=one KIND=final ./program parts || exit
 [ "$SLURM_PROCID" = 1 ] || until [ -e go ]; do sleep 0.05; done
-echo "$PPID" >"done.$SLURM_PROCID"
+echo "$$" >"done.$SLURM_PROCID"
 END
 cat >inside <<'END'
 sbatch --wait --nodes=2 --ntasks-per-node=1 --output=log "$CHECKOUT/examples/slurm/job.sbatch" sh task &
@@ -19,5 +19,5 @@ END
 timeout 100 "$CHECKOUT/scripts/with-slurm" bash inside
 code=$?
 [[ $code != 124 && -e done.0 ]] || broken "the tasks did not end"
-((code == 0)) || bug "every task succeeded, yet Slurm records $code: $(last log 'landfall: a task')"
+((code == 0)) || bug "every task succeeded, yet Slurm records $code: $(last log '^landfall: ')"
 holds "the job ends with 0"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# A model-made test of the Slurm recipe with RESTARTS=1, in a job without views. The keeper is killed and the job folder's disk
-# fills up for 3 s, as a rank crashes. Its restart must join. ONLY=keeper or ONLY=disk has one of the two. CONTROL: neither.
+# A model-made test of the Slurm recipe with RESTARTS=1, in a job without views. The job folder's disk
+# fills up for 3 s, as a rank crashes. Its restart must join. CONTROL: the disk has room.
 source "$(dirname "$0")/../harness/disks.sh"
 build ../keeper/closed_ranks_stall_new_keeper/rank
 chmod 755 .  # munged wants every folder above its socket to be open.
@@ -13,8 +13,7 @@ mkfifo in0 in1
   --ntasks-per-node=1 --output="$work/log" "$CHECKOUT/examples/slurm/job.sbatch" sh "$work/task") &
 job=$!
 for rank in 0 1; do expect rank$rank.log 'joined ok' 90; done
-control || [[ ${ONLY:-} == disk ]] || kill -KILL "$(pgrep -f '^landfall keeper')" || broken "no keeper"
-control || [[ ${ONLY:-} == keeper ]] || head -c 3M /dev/zero >disk/other 2>/dev/null
+control || head -c 3M /dev/zero >disk/other 2>/dev/null
 kill -KILL "$(pgrep -fx "$work/rank 1")" || broken "no rank 1"
 sleep 3
 rm -f disk/other

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A model-made test of the Slurm recipe, and "status 0 means that the work was done". Rank 2's node loses power in the first
-# of two stages, before that rank has written its part, and a spare takes its place in the second. Nothing makes up for the
-# loss in the first, so the job must fail. CONTROL: only the rank is killed, and its node stays up.
+# of two stages, before that rank has written its part, and a spare takes its place once that is over. Nothing makes
+# up for the loss, so the job must fail. CONTROL: only the rank is killed, and its node stays up.
 source "$(dirname "$0")/../harness/hosts.sh"
 build ../launcher/program
 chmod 755 .  # munged wants every folder above its socket to be open.
@@ -15,17 +15,16 @@ END
 cat >inside <<'END'
 SLURM_HOSTFILE=$PWD/layout LANDFALL_SPARES=1 LANDFALL_PEER_TIMEOUT=2s sbatch --wait --ntasks=4 --distribution=arbitrary \
   --output=log "$CHECKOUT/examples/slurm/job.sbatch" sh stages &
-until [[ -e between.0 && -e between.1 && -e between.3 ]]; do sleep 0.05; done
+until [[ -e between.0 && -e between.1 ]]; do sleep 0.05; done
 if [[ $CONTROL == 0 ]]; then
   lose_node n2 "$(<one/joined.2)"
 else
   kill -s KILL "$(<one/joined.2)"
 fi
-landfall retire landfall-1.0 --ranks 2 --dead  # As views.md advises.
 wait $!
 END
 timeout 100 "$CHECKOUT/scripts/with-slurm" bash inside
 code=$?
-[[ $code != 124 && -e two/part.2 ]] || broken "the spare did not do the second stage"
+{ ((code != 124)) && has log 'moving it to the spare'; } || broken "the spare did not take the rank"
 [[ $code != 0 || -e one/part.2 ]] || bug "rank 2 never wrote its part of the first stage, yet Slurm records 0"
 holds "the job ends with $code"

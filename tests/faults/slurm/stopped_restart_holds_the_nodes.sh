@@ -16,8 +16,8 @@ cat >operate <<'END'
 RESTARTS=1 sbatch --ntasks=3 --output=log "$CHECKOUT/examples/slurm/job.sbatch" ./script
 within 30 has log 'saved [0-9]' || exit 2
 kill -s KILL "$(<pid.2)"
-within 60 have 2 'landfall-1.0/succeeded-*' || exit 2
-within 30 has log 'ending the tasks' || exit 3
+within 60 have_ended 0 1 || exit 2
+within 30 queue_is_empty || exit 3
 END
 export -f within has have
 "$CHECKOUT/scripts/with-slurm" bash operate

@@ -18,13 +18,11 @@ within 30 has log 'saved [0-9]' || exit 2
 kill -s STOP "$(<pid.2)"
 sleep 0.5
 cp -a landfall-1.0 backup
-within 60 have 1 'landfall-1.0/succeeded-1-*' || exit 2
-sleep 5  # The recipe looks once a second.
+within 60 have_ended 1 || exit 2
 control || { mv landfall-1.0 away && mv -T backup landfall-1.0; } || exit 2
 sleep 1
 touch stored
-within 30 have 1 'landfall-1.0/succeeded-0-*' || exit 2
-within 40 has log 'ending the tasks' || exit 3
+within 40 queue_is_empty || exit 3
 END
 export -f within has have control
 "$CHECKOUT/scripts/with-slurm" bash operate

@@ -32,7 +32,7 @@ cat >operate <<'END'
 RESTARTS=1 sbatch --wait --ntasks=3 --output=log "$CHECKOUT/examples/slurm/job.sbatch" ./script &
 job=$!
 within 30 has log 'saved [0-9]' && kill -s KILL "$(<pid.0)" || exit
-within 60 have 2 'landfall-1.0/succeeded-*' || exit
+within 60 have_ended 1 2 || exit
 touch solved
 control || python3 throttle.py "$(<pid.0)"
 wait $job

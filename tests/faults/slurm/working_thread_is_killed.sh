@@ -30,7 +30,7 @@ chmod +x script
 cat >operate <<'END'
 RESTARTS=1 sbatch --wait --ntasks=3 --output=log "$CHECKOUT/examples/slurm/job.sbatch" ./script &
 within 30 has log 'saved [0-9]' && kill -s KILL "$(<pid.0)" || exit
-within 60 have 2 'landfall-1.0/succeeded-*' || exit
+within 60 have_ended 1 2 || exit
 touch solved
 wait $!
 END
