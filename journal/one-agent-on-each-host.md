@@ -11,6 +11,9 @@ class of rules for how their answers counted. It found stopped ranks by running 
 which takes 164 s at 16,384 ranks. A lost host took the hosts below it in the tree along, so a job with recovery got no
 tree. And with no ssh there was no recovery at all.
 
+Under Slurm, 165 lines of Bash and 380 of C++ inferred the same facts from the names of files in the job folder. Six
+known issues came from that, such as a finished job that failed because its folder had been restored.
+
 ## What was chosen
 
 An agent is each rank's parent, and has one link to a supervisor beside the keeper.
@@ -23,6 +26,8 @@ An agent is each rank's parent, and has one link to a supervisor beside the keep
 | Where do agents call? | The keeper's port; the next | The next. A keeper with a job folder has no secret until the first rank has run, and stalls with that folder's server |
 | Where does output go if the user starts the agents? | Each agent's own streams; the first host | The first host. It needs no second way of printing, and the rule for final commits holds as it is |
 | How is a hung rank found? | The agent calls its ranks; it reads `/proc` | `/proc`. A call that fails says nothing that the keeper does not know. A rank that hangs without a signal, as in a frozen cgroup, is now replaced only in a job with views |
+| How many agents under Slurm? | One for each node; one for each task | Each task. Slurm then still binds cores, labels output and delivers signals, and `srun`'s options mean what they did |
+| What is a spare under Slurm? | A process that waits in `join`, as before; an idle agent | An idle agent, as a spare host is. A waiting process picks its own rank, so its parent would have to infer whose ending it reports. The price is a cold start, and that a script of stages must be fit for restarts |
 
 ## What it changed
 
@@ -41,3 +46,5 @@ On four hosts with a real sshd, in the fault scripts, once each:
 - The launcher could send the setup at once. With `ssh -tt`, the terminal echoes it, secret and all. So the agent
   speaks first, after it has made the terminal raw.
 - A login's banner could be printed like any other line. It then stood among the job's results.
+- The launcher's rules would do for Slurm as they were. But `landfall keeper` let a stage start without a restart that
+  was overdue, and a launcher did not, so `slurm/restart_misses_two_stages` hung. Now both do.

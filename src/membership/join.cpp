@@ -108,10 +108,11 @@ class LogRegistry final : public bootstrap::Registry {
     return job->founders();
   }
 
-  /// A launcher knows which scripts have ended, and closes their vacancies itself.
+  /// A launcher knows which scripts have ended, and closes their vacancies itself. That leaves only
+  /// a restart that is overdue.
   void leave_out_the_retired(Joiner& joiner, const std::vector<Rank>& overdue) override try {
     if (options_.stage.value_or("").empty() && overdue.empty()) return;
-    if (!has_a_keeper_by_itself(options_)) return;
+    if (overdue.empty() && !has_a_keeper_by_itself(options_)) return;
     open_log(joiner);
     on_present_log([this] { log().refresh(); });
     if (log().jobs().empty() || log().abort()) return;

@@ -313,17 +313,9 @@ void add_keeper_command(CLI::App& app) {
   command->add_option("--min-ranks", *min_ranks)->group("");
   const auto shared_copy = std::make_shared<std::string>();
   command->add_option("--shared-copy", *shared_copy)->group("");
-  // The Slurm recipe needs the folder whole until its last script has ended.
-  const CLI::Option* ends = command->add_flag("--ends-with-job")->group("");
   command->callback([=] {
     keep(*job_dir,
-         {*port,
-          std::chrono::seconds(*wait),
-          ignores->empty(),
-          !of_launcher->empty(),
-          *min_ranks,
-          {},
-          !ends->empty()},
+         {*port, std::chrono::seconds(*wait), ignores->empty(), !of_launcher->empty(), *min_ranks},
          *shared_copy);
   });
 }

@@ -30,8 +30,8 @@ constexpr auto time_for_a_call = 2s;
 constexpr auto pause_between_calls = 250ms;
 /// One that cannot call the supervisor by then is started again, with a carrier of its own.
 constexpr auto time_to_call_from_a_tree = 10s;
-/// Slurm signals a task's processes in any order, so a rank may have failed because the job is being
-/// ended. A restart waits so long.
+/// Slurm signals a task's processes in any order, so a rank may have failed because the job is
+/// being ended. A restart waits so long.
 constexpr auto time_for_slurms_signal = 500ms;
 /// By then an agent that has gone from its place is no longer heard there.
 constexpr auto time_to_take_a_place = 2 * longest_lull;

@@ -30,8 +30,8 @@ struct AgentSetup {
   std::uint64_t launch = 0;   ///< 0 if the supervisor is yet to name it.
   /// Whether its standard streams lead to the supervisor.
   bool is_direct = false;
-  /// A task of Slurm has one rank at a time, which shares its streams and gets the same signals. That
-  /// finds its job by `variables` alone.
+  /// A task of Slurm has one rank at a time, which shares its streams and gets the same signals.
+  /// That finds its job by `variables` alone.
   bool is_task = false;
 
   // For starting other agents.

@@ -120,7 +120,7 @@ void HostRanks::spawn(Rank rank, Child& child) {
   child.process.emplace(ProcessSpec{.command = setup_.command,
                                     .environment = variables_of(rank, child),
                                     .input = setup_.is_task ? STDIN_FILENO : -1,
-.registry = guardian_.registry(),
+                                    .registry = guardian_.registry(),
                                     .pid_variable = bootstrap::pid_variable,
                                     .open_outputs = {childs_ends[0].get(), childs_ends[1].get()},
                                     .has_own_session = true});

@@ -33,8 +33,8 @@ int open_pipe() {
 }  // namespace
 
 std::vector<int> slurms_warnings() {
-  std::vector<int> numbers{SIGUSR1, SIGUSR2, SIGALRM, SIGURG, SIGXCPU,
-                           SIGVTALRM, SIGPROF, SIGIO, SIGPWR};
+  std::vector<int> numbers{SIGUSR1,   SIGUSR2, SIGALRM, SIGURG, SIGXCPU,
+                           SIGVTALRM, SIGPROF, SIGIO,   SIGPWR};
   for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) numbers.push_back(number);
   return numbers;
 }

@@ -17,7 +17,8 @@ struct Supervision {
   LaunchLog* log = nullptr;
   /// Called when the newest stage's ranks have changed.
   std::function<void(const membership::Roster&)> on_roster{};
-  /// Ranks then decide for themselves what to do about a failure or a signal, within Slurm's limits.
+  /// Ranks then decide for themselves what to do about a failure or a signal, within Slurm's
+  /// limits.
   bool is_under_slurm = false;
 };
 

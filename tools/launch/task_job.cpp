@@ -42,11 +42,10 @@ std::string layout_of(Rank tasks) { return fmt::format("{} tasks", tasks); }
 
 int supervise_tasks(const TaskJobSpec& spec) {
   const Rank tasks = tasks_of(spec);
-  const Recovery recovery{
-      .restarts = static_cast<unsigned>(
-          std::min<std::uint64_t>(std::uint64_t{spec.restarts_per_task} * tasks, UINT32_MAX)),
-      .spare_hosts = count_in("LANDFALL_SPARES", 0),
-      .min_ranks = 1};
+  const Recovery recovery{.restarts = static_cast<unsigned>(std::min<std::uint64_t>(
+                              std::uint64_t{spec.restarts_per_task} * tasks, UINT32_MAX)),
+                          .spare_hosts = count_in("LANDFALL_SPARES", 0),
+                          .min_ranks = 1};
   if (recovery.spare_hosts >= tasks) {
     throw std::invalid_argument(fmt::format("LANDFALL_SPARES is {}, but the job has only {} tasks",
                                             recovery.spare_hosts, tasks));
@@ -113,8 +112,9 @@ int run_as_task(const Command& command) {
   AgentSetup setup = AgentSetup::decode(*text);
   const std::string layout = layout_of(count_in("SLURM_STEP_NUM_TASKS", 0));
   if (layout != setup.hosts) {
-    throw std::invalid_argument(fmt::format(
-        "the step has {}, but its supervisor expects {}: give sbatch --ntasks", layout, setup.hosts));
+    throw std::invalid_argument(
+        fmt::format("the step has {}, but its supervisor expects {}: give sbatch --ntasks", layout,
+                    setup.hosts));
   }
   setup.command = command;
   setup.place = count_in("SLURM_PROCID", 0);

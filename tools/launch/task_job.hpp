@@ -16,8 +16,8 @@ struct TaskJobSpec {
   unsigned restarts_per_task = 0;
 };
 
-/// For the batch script. Runs the step, supervises its ranks, and returns the job's status. The last
-/// LANDFALL_SPARES tasks are spares.
+/// For the batch script. Runs the step, supervises its ranks, and returns the job's status. The
+/// last LANDFALL_SPARES tasks are spares.
 int supervise_tasks(const TaskJobSpec& spec);
 
 /// Whether this process is a task of such a step.
