@@ -21,6 +21,15 @@ function(landfall_test_suite)
                        TEST_FILTER Heavy* PROPERTIES LABELS heavy RUN_SERIAL ON TIMEOUT 900)
 endfunction()
 
+# Runs the suite's tests that match once more, with every node split among three shards.
+function(landfall_repeat_with_shards)
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME name)
+  list(JOIN ARGN : filter)
+  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
+                       TEST_PREFIX WithShards. TEST_FILTER ${filter}
+                       PROPERTIES LABELS ${name} TIMEOUT 600 ENVIRONMENT LANDFALL_SHARDS=3)
+endfunction()
+
 file(GLOB suites CONFIGURE_DEPENDS */CMakeLists.txt)
 foreach(suite IN LISTS suites)
   cmake_path(GET suite PARENT_PATH folder)

@@ -311,6 +311,16 @@ void set_spares_aside(Options& options) {
 
 }  // namespace
 
+std::uint32_t shards_from_environment() {
+  constexpr std::uint32_t most = 256;
+  std::uint32_t shards = 0;
+  if (read({"LANDFALL_SHARDS"}, shards) && (shards == 0 || shards > most)) {
+    throw Exception(ErrorCode::invalid_argument,
+                    fmt::format("LANDFALL_SHARDS is {}, but must be from 1 to {}", shards, most));
+  }
+  return shards;
+}
+
 std::chrono::milliseconds peer_timeout_from_environment() {
   std::chrono::milliseconds timeout = Options{}.peer_timeout;
   read({"LANDFALL_PEER_TIMEOUT"}, timeout);

@@ -31,6 +31,9 @@ bool is_under_another_launcher();
 /// For one that no option stands for. Empty if it is not set.
 std::string launchers_variable(const char* name);
 
+/// LANDFALL_SHARDS, which no option stands for. 0 if it is not set.
+std::uint32_t shards_from_environment();
+
 /// For a launcher, whose other variables may be valid only on the ranks' hosts.
 std::chrono::milliseconds peer_timeout_from_environment();
 std::chrono::milliseconds join_timeout_from_environment();

@@ -70,11 +70,16 @@ void ControlLoop::post_notice(Work work) {
   if (!mailbox_.post_notice(job_for(std::move(work)))) run_after_end();
 }
 
-void ControlLoop::add_movers_notice(Movers::EngineNotice notice) {
-  mailbox_.add_notice(job_for([this, notice = std::move(notice)](Engine& engine) mutable {
+void ControlLoop::add_movers_notice(Movers::EngineNotice notice, Rank peer) {
+  Job* const job = job_for([this, notice = std::move(notice)](Engine& engine) mutable {
     hand_offs_->note_tile(engine.wall_time());
     notice(engine);
-  }));
+  });
+  if (peer == protocol::no_peer || !shard_loops_.add_notice(job, peer)) mailbox_.add_notice(job);
+}
+
+void ControlLoop::wake() {
+  if (!mailbox_.wake()) run_after_end();
 }
 
 ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
@@ -82,10 +87,10 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
       status_report_(std::move(setup.status_report)),
       shared_(setup.roster.size()),
       network_(std::move(setup.listeners), setup.config.movers, std::move(setup.congestion_control),
-               std::move(setup.detours)),
+               std::move(setup.detours), setup.config.shards),
       engine_(setup.config, *this, shared_, setup.roster),
       crowding_(poller_, !do_movers_take_turns(setup.cores, setup.config.movers)),
-      usage_(1 + setup.config.movers, crowding_,
+      usage_(setup.config.movers, setup.config.shards, crowding_,
              [this](std::string text) {
                post_notice([text = std::move(text)](Engine& engine) {
                  engine.log(LogLevel::warning, text);
@@ -95,7 +100,8 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
               {.tell = std::bind_front(&ControlLoop::add_movers_notice, this),
                .wake =
                    [this] {
-                     if (!mailbox_.wake()) run_after_end();
+                     shard_loops_.wake_for_notices();
+                     if (mailbox_.has_notices()) wake();
                    }},
               setup.is_host_packed),
       copiers_(movers_.threads(), setup.cores,
@@ -105,9 +111,14 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
       watchdog_(setup.config, shared_, setup.cores, [this](Operation& held) { stand_in(held); }),
       health_(setup.config, network_, shared_, setup.roster, watchdog_,
               [this](HealthLoop::EngineNotice notice) { post_notice(std::move(notice)); }),
+      shard_loops_(
+          {engine_, queue_, network_, movers_, usage_, crowding_, mailbox_, [this] { wake(); },
+           [this](Function<void(Engine&)> notice) { post_notice(std::move(notice)); }},
+          slice_boxes_),
       nice_(getpriority(PRIO_PROCESS, 0)),
       is_pinned_(!setup.cores.empty()) {
   memory_shortage::prepare();
+  shard_loops_.start();
   health_.start(setup.cores);
 }
 
@@ -124,6 +135,7 @@ void ControlLoop::run() {
 
   if (shared_turns_ != nullptr) shared_turns_->end();
   hand_offs_->end();
+  shard_loops_.stop();
   health_.stop();
   network_.stop_listening();
   watchdog_.join();
@@ -145,6 +157,11 @@ void ControlLoop::close_in_last_turn() {
   for (bool is_busy = true; !engine_.sessions().finish_closing();)
     is_busy = take_turn(poller_.wait_for(is_busy ? 0ms : 1ms));
   health_.stop();
+}
+
+void ControlLoop::abandon_shard() {
+  // It would confirm receives whose callbacks are not queued.
+  if (engine_.ledger().abandon_delivery(*this)) ShardLoop::of_this_thread()->abandon_turn();
 }
 
 void ControlLoop::stand_in(Operation& held) {
@@ -190,7 +207,8 @@ void ControlLoop::serve() {
     crowding_.begin_turn();
     busy = take_turn(events);
     crowding_.end_turn();
-    if (!busy) gather(engine_.wall_time() - idle_since, events.size());
+    if (!busy && !engine_.shards().is_split())
+      gather(engine_.wall_time() - idle_since, events.size());
   }
 }
 
@@ -200,8 +218,9 @@ bool ControlLoop::should_hand_off(std::span<const epoll_event> events) {
 
 /// A progress thread with a core of its own is in nobody's way.
 bool ControlLoop::may_hand_off() {
-  return shared_turns_ == nullptr && !is_pinned_ && !is_grouping_ && shared_.copy_watch.is_calm() &&
-         queue_.worker_count() > 1 && !crowding_.is_crowded(engine_.wall_time()) &&
+  return shared_turns_ == nullptr && !engine_.shards().is_split() && !is_pinned_ && !is_grouping_ &&
+         shared_.copy_watch.is_calm() && queue_.worker_count() > 1 &&
+         !crowding_.is_crowded(engine_.wall_time()) &&
          hand_offs_->are_wanted(os::ElapsedClock::now());
 }
 
@@ -223,6 +242,7 @@ bool ControlLoop::take_turn(std::span<const epoll_event> events) {
   const memory::GuardedTurn turn;
   memory_shortage::keep_handler();
   mailbox_.wake_up();
+  shard_loops_.recall();
   engine_.begin_turn();
   answer_memory_shortage();
   run_posted();
@@ -247,7 +267,7 @@ bool ControlLoop::take_turn(std::span<const epoll_event> events) {
     has_slow_fault_ = is_slow;
   movers_.dispatch();
   usage_.update(engine_.wall_time(), ThreadUsage::control_interval);
-  return busy;
+  return shard_loops_.lend(busy);
 }
 
 void ControlLoop::answer_memory_shortage() {
@@ -270,7 +290,9 @@ void ControlLoop::cover_for_late_workers() {
 }
 
 bool ControlLoop::fall_asleep() {
-  if (!mailbox_.fall_asleep(!engine_.could_use_a_receive())) return false;
+  // Shards wait for the posts that are left here.
+  if (!mailbox_.fall_asleep(!engine_.shards().is_split() && !engine_.could_use_a_receive()))
+    return false;
   // Setting the timer takes microseconds, while a worker that was just woken may wait for this
   // core. So it keeps running between held confirmations, and is set when nobody waits.
   constexpr protocol::Duration hold = protocol::Patience::longest_wait;
@@ -325,12 +347,14 @@ std::unique_ptr<IdleWait> ControlLoop::make_idle_wait() {
 void ControlLoop::run_posted() {
   protocol::Messaging& messaging = engine_.messaging();
   protocol::Lookahead::Posts scout(messaging.lookahead());
-  messaging.run_posts(mailbox_.collect(), [&] {
-    Job& job = mailbox_.take_next();
+  Mailbox& mailbox =
+      engine_.shards().are_lent() ? ShardLoop::of_this_thread()->mailbox() : mailbox_;
+  messaging.run_posts(mailbox.collect(), [&] {
+    Job& job = mailbox.take_next();
     scout.step(job);
     job.run();
   });
-  mailbox_.finish_run();
+  mailbox.finish_run();
 }
 
 /// A thread that had time to sleep would have nothing to group.
@@ -377,7 +401,12 @@ void ControlLoop::deliver(Batch batch) {
 void ControlLoop::post(Operation& operation) {
   operation.posted_at = os::ElapsedClock::now();
   const bool is_urgent = operation.priority == top_priority;
-  const bool may_need_core = is_urgent || may_wait_for_this_core(operation.posted_at);
+  const bool is_for_a_peer =
+      operation.kind <= Operation::Kind::receive && operation.names_one_peer();
+  Mailbox* const shard = is_for_a_peer ? shard_loops_.mailbox_for(operation.peer()) : nullptr;
+  const bool may_need_core =
+      is_urgent || (shard != nullptr ? !shard->is_pausing(operation.posted_at)
+                                     : may_wait_for_this_core(operation.posted_at));
   const absl::Cleanup prompt = [may_need_core, now = operation.posted_at] {
     if (may_need_core) prompt_rescheduling(now);
   };
@@ -387,13 +416,18 @@ void ControlLoop::post(Operation& operation) {
     // The collectives and the store know whether they wait for a confirmation, and have said so.
     if (operation.alarm == nullptr && !operation.is_inner)
       operation.patient = engine_.outbox().patience().note_post(operation.posted_at);
-    if (may_write_itself(operation) && send_express(operation)) return;
+    if (shard == nullptr && may_write_itself(operation) && send_express(operation)) return;
   }
   Mailbox::leave_trail(operation);
   operation.engine = &engine_;
   operation.action = [](Operation& posted) {
     abort_on_exception([&] { posted.engine->post(posted); });
   };
+  if (shard != nullptr &&
+      shard_loops_.post(&operation, operation.peer(), operation.kind == Operation::Kind::receive)) {
+    if (is_urgent && shard->is_pausing(os::ElapsedClock::now())) shard->end_pause();
+    return;
+  }
   if (operation.kind == Operation::Kind::receive) return post(&operation, true);
   if (operation.kind != Operation::Kind::send) return post_command(&operation);
   const Rank peer = operation.peer();
@@ -422,11 +456,12 @@ void ControlLoop::post_command(Job* job) {
   mailbox_.note_command();
 }
 
-void ControlLoop::post(Operation& operation, Operation::Action action) {
+void ControlLoop::post(Operation& operation, Operation::Action action, Rank peer) {
   Mailbox::leave_trail(operation);
   operation.engine = &engine_;
   operation.action = action;
-  post_command(&operation);
+  if (peer == protocol::no_peer || !shard_loops_.post(&operation, peer, false))
+    post_command(&operation);
 }
 
 void ControlLoop::post(Function<void(Engine&)> command) {

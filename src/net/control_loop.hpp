@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <mutex>
+#include "net/shard_loops.hpp"
 
 #include "landfall/idle_wait.hpp"
 #include "memory/pages.hpp"
@@ -52,11 +53,15 @@ class ControlLoop final : public protocol::EngineHost {
 
   // Any thread may call these.
   void await_threads() { usage_.await_members(); }
-  /// Whether the caller is the control thread, its stand-in, or a worker inside a turn.
-  [[nodiscard]] bool is_own_thread() const { return this_threads_loop_ == this; }
+  /// Whether the caller is the control thread, its stand-in, a shard, or a worker inside a turn.
+  [[nodiscard]] bool is_own_thread() const {
+    return this_threads_loop_ == this || shard_loops_.is_own_thread();
+  }
   /// If it throws, nothing was posted.
   void post(protocol::Operation& operation);
-  void post(protocol::Operation& operation, protocol::Operation::Action action);
+  /// With a `peer`, the action concerns no other, and may run in its shard.
+  void post(protocol::Operation& operation, protocol::Operation::Action action,
+            Rank peer = protocol::no_peer);
   void post(Function<void(protocol::Engine&)> command);
   void post(Command& command);
   /// Like a receive, it may be left until something else wakes the loop.
@@ -70,13 +75,18 @@ class ControlLoop final : public protocol::EngineHost {
     mailbox_.note_command();
   }
   /// For a callback inside a turn that will never go on, as after `exit`. Runs `work`, and then
-  /// all that has been posted.
+  /// all that has been posted. In a shard, `work` may only read, and no posts are run.
   void run_in_last_turn(absl::FunctionRef<void(protocol::Engine&)> work) {
     work(engine_);
-    mailbox_.run_all();
+    if (!shard_loops_.is_own_thread()) mailbox_.run_all();
   }
   /// For such a callback too. Takes turns until the node has closed, if it can do so safely.
   void close_in_last_turn();
+  /// For such a callback in a shard. Leaves the closing to the control thread, as far as that is
+  /// safe. The caller is then
+  /// none of the loop's own threads.
+  void abandon_shard();
+  [[nodiscard]] bool is_shards_thread() const { return shard_loops_.is_own_thread(); }
   /// Only for a callback that runs inside a turn.
   [[nodiscard]] bool has_session_with(Rank rank) { return engine_.peer(rank).is_live(); }
   const std::shared_ptr<protocol::UnheardFailures>& unheard_failures() {
@@ -97,6 +107,7 @@ class ControlLoop final : public protocol::EngineHost {
   [[nodiscard]] std::uint32_t peak_sockets() const override { return network_.peak_sockets(); }
   [[nodiscard]] ProgressUsage progress_usage() const override { return usage_.totals(); }
   void run_posted() override;
+  [[nodiscard]] bool has_posts_for_the_node() const override { return mailbox_.has_posts(); }
   void deliver(Batch batch) override;
   protocol::Time clock() override { return os::ElapsedClock::look_for_gaps(); }
   Clocks clocks() override { return {Clock::now(), clock()}; }
@@ -146,7 +157,8 @@ class ControlLoop final : public protocol::EngineHost {
   [[nodiscard]] bool may_wait_for_this_core(protocol::Time now) const;
   [[nodiscard]] bool may_write_itself(const protocol::Operation& send) const;
   void gather(protocol::Duration last_sleep, std::size_t sockets);
-  void add_movers_notice(Movers::EngineNotice notice);
+  void add_movers_notice(Movers::EngineNotice notice, Rank peer);
+  void wake();
   void run_after_end();
 
   static thread_local const ControlLoop* this_threads_loop_;
@@ -157,14 +169,16 @@ class ControlLoop final : public protocol::EngineHost {
   protocol::SharedState shared_;
   Network network_;
   Poller& poller_ = network_.poller(protocol::control_loop);
-  Mailbox mailbox_{poller_};
   protocol::Engine engine_;
+  SliceBoxes slice_boxes_{engine_.shards()};
+  Mailbox mailbox_{poller_, engine_.shards().count() > 0 ? &slice_boxes_ : nullptr};
   Crowding crowding_;
   mutable ThreadUsage usage_;
   Movers movers_;
   Copiers copiers_;
   Watchdog watchdog_;
   HealthLoop health_;
+  ShardLoops shard_loops_;
   ExpressSlots express_slots_;
   Moderator moderator_;
   std::size_t turns_ = 0;

@@ -15,13 +15,13 @@ constexpr protocol::LoopIndex like_a_mover = 1;
 
 void Copiers::submit(Operation& operation) {
   const std::lock_guard lock(mutex_);
-  waiting_.emplace(operation.order, &operation);
+  waiting_.emplace(std::pair(operation.order, &operation), &operation);
   ask_for_a_thread();
 }
 
 void Copiers::withdraw(Operation& operation) {
   std::unique_lock lock(mutex_);
-  if (waiting_.erase(operation.order) == 0) return;
+  if (waiting_.erase({operation.order, &operation}) == 0) return;
   lock.unlock();
   release_(operation);
 }

@@ -43,9 +43,10 @@ class Copiers {
 
   std::mutex mutex_;
   std::condition_variable ended_;
-  std::map<std::uint64_t, protocol::Operation*> waiting_;  ///< By `order`.
-  std::size_t copiers_ = 0;                                ///< Running or asked for.
-  bool has_asked_ = false;                                 ///< For one that has not begun.
+  /// By `order`, which those of different shards may share.
+  std::map<std::pair<std::uint64_t, protocol::Operation*>, protocol::Operation*> waiting_;
+  std::size_t copiers_ = 0;  ///< Running or asked for.
+  bool has_asked_ = false;   ///< For one that has not begun.
   bool takes_oldest_ = false;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <semaphore.h>
+#include "net/slice_boxes.hpp"
 
 #include <algorithm>
 #include <array>
@@ -16,10 +17,16 @@
 
 namespace landfall::net {
 
-/// Carries work from any thread to the control loop, without a lock, and wakes it only if needed.
+/// Carries work from any thread to the control loop or a shard, without a lock, and wakes it only
+/// if needed.
 class Mailbox {
  public:
-  explicit Mailbox(Poller& poller) : poller_(poller) { sem_init(&pause_ended_, 0, 0); }
+  /// It also collects what `slices` have for that shard.
+  explicit Mailbox(Poller& poller, SliceBoxes* slices = nullptr,
+                   protocol::ShardIndex shard = protocol::whole_node)
+      : poller_(poller), slices_(slices), shard_(shard) {
+    sem_init(&pause_ended_, 0, 0);
+  }
 
   // For posting threads.
 
@@ -27,6 +34,10 @@ class Mailbox {
   /// Returns false if the loop has ended, and the caller must run the mailbox itself.
   bool post(Job* job, bool can_wait = false) {
     jobs_.push(Batch(job));
+    return note_post(can_wait);
+  }
+  /// Its second half, for a job that is in a slice's box.
+  bool note_post(bool can_wait) {
     if (can_wait && state_.load() == State::sound_asleep && ++left_waiting_ < max_left_waiting)
       return true;
     return wake();
@@ -70,6 +81,10 @@ class Mailbox {
     return now < pausing_until_.load(std::memory_order_relaxed);
   }
 
+  [[nodiscard]] bool has_posts() const { return !jobs_.empty(); }
+  [[nodiscard]] bool has_notices() const { return !notices_.empty() || runs_notices_; }
+  /// Whether a post that is left in a slice's box now would be run after all that were left here.
+  [[nodiscard]] bool lets_posts_pass() const { return jobs_.empty() && !is_collecting_; }
   /// Whether every job that could not wait has been run.
   [[nodiscard]] bool is_asleep() const { return state_.load() >= State::asleep; }
   /// Whether the commands, and the sends to that peer, have all been run.
@@ -80,12 +95,19 @@ class Mailbox {
 
   // For the loop.
 
+  /// Apart from new notices.
+  [[nodiscard]] bool has_work() const {
+    return !collected_.empty() || !jobs_.empty() || !collected_notices_.empty();
+  }
+  /// Those that a shard had no time for. This mailbox has none left over.
+  void take_rest_of(Mailbox& shards) { add_posts_of_slices(std::move(shards.collected_)); }
   /// Returns false if work came in, and the loop must not block.
   bool fall_asleep(bool jobs_may_wait) {
     left_waiting_.store(0, std::memory_order_relaxed);
     State state = State::dozing;
     state_.store(state);
-    return collected_.empty() && jobs_.empty() && collected_notices_.empty() && notices_.empty() &&
+    return !has_work() && notices_.empty() &&
+           (slices_ == nullptr || !slices_->has_any_for(shard_)) &&
            state_.compare_exchange_strong(state,
                                           jobs_may_wait ? State::sound_asleep : State::asleep);
   }
@@ -105,7 +127,16 @@ class Mailbox {
   /// Returns how many jobs wait for `take_next`.
   std::size_t collect() {
     collections_.store(collections_.load(std::memory_order_relaxed) + 1);
-    collected_.append(jobs_.take(follow_trail));
+    if (slices_ == nullptr) {
+      collected_.append(jobs_.take(follow_trail));
+    } else if (shard_ != protocol::whole_node) {
+      collected_.append(slices_->take(shard_, follow_trail));
+    } else {
+      // Each post that is left here sends the next here too, until one collection finds none.
+      constexpr int most_rounds = 8;
+      for (int round = 0; round < most_rounds && collect_with_slices(); ++round) {
+      }
+    }
     return collected_.size();
   }
   /// Follows a `collect` and the calls of `take_next`.
@@ -116,8 +147,11 @@ class Mailbox {
   Job& take_next() { return *collected_.pop(); }
   /// Runs the oldest notices, up to `most`.
   void run_notices(std::size_t most) {
+    if (!has_notices()) return;
+    runs_notices_ = true;
     collected_notices_.append(notices_.take());
     for (; most > 0 && !collected_notices_.empty(); --most) collected_notices_.pop()->run();
+    runs_notices_ = !collected_notices_.empty();
   }
   /// A job may post another, and run it from inside this call.
   void run_all() {
@@ -146,6 +180,31 @@ class Mailbox {
     return later;
   }
 
+  /// Returns whether more have come meanwhile, to a node whose posts could go to slices.
+  bool collect_with_slices() {
+    Job* newest = nullptr;
+    if (!jobs_.empty()) {
+      is_collecting_ = true;
+      jobs_.take([&](Job* job) {
+        newest = job;
+        return Batch();
+      });
+    }
+    add_posts_of_slices(slices_->take(shard_, follow_trail));
+    if (newest == nullptr) return false;
+    is_collecting_ = false;
+    const bool has_more = slices_->are_in_use() && !jobs_.empty();
+    collected_.append(follow_trail(newest));
+    return has_more;
+  }
+
+  /// No send that its poster writes may overtake them, and nothing else has said so.
+  void add_posts_of_slices(Batch&& posts) {
+    if (posts.empty()) return;
+    collected_.append(std::move(posts));
+    note_command();
+  }
+
   /// The next collection is sure to find a job that was posted before this.
   void mark(std::atomic<std::uint64_t>& last) {
     const std::uint64_t now = collections_.load();
@@ -155,11 +214,15 @@ class Mailbox {
   }
 
   Poller& poller_;
+  SliceBoxes* const slices_;
+  const protocol::ShardIndex shard_;
   Batch collected_;
   Batch collected_notices_;
   JobStack notices_;
+  std::atomic<bool> runs_notices_{false};
   sem_t pause_ended_{};
   alignas(64) JobStack jobs_;
+  std::atomic<bool> is_collecting_{false};
   std::atomic<State> state_{State::awake};
   std::atomic<unsigned> left_waiting_{0};
   std::atomic<protocol::Time> pausing_until_{};

@@ -148,7 +148,12 @@ void Movers::release() {
 }
 
 void Movers::tell_engine(EngineNotice notice) {
-  engine_.tell(std::move(notice));
+  engine_.tell(std::move(notice), protocol::no_peer);
+  to_wake_.set(protocol::control_loop);
+}
+
+void Movers::give_back(const protocol::Operation& operation, EngineNotice notice) {
+  engine_.tell(std::move(notice), operation.is_bundle ? protocol::no_peer : operation.peer());
   to_wake_.set(protocol::control_loop);
 }
 

@@ -14,6 +14,7 @@
 #include "net/thread_reserve.hpp"
 #include "net/thread_usage.hpp"
 #include "os/elapsed_clock.hpp"
+#include "protocol/base/shards.hpp"
 #include "protocol/bulk/bulk.hpp"
 
 namespace landfall::net {
@@ -23,7 +24,8 @@ class Movers final : public protocol::BulkHost {
  public:
   using EngineNotice = Function<void(protocol::BulkClient&)>;
   struct EngineLink {
-    Function<void(EngineNotice)> tell;  ///< It wakes nobody.
+    /// With the peer whose shard may run it, if any. It wakes nobody.
+    Function<void(EngineNotice, Rank)> tell;
     Function<void()> wake;
   };
 
@@ -50,6 +52,7 @@ class Movers final : public protocol::BulkHost {
   bool replace_mover(protocol::LoopIndex loop) override;
   void wake(protocol::LoopIndex loop) override { to_wake_.set(loop); }
   void tell_engine(EngineNotice notice) override;
+  void give_back(const protocol::Operation& operation, EngineNotice notice) override;
   protocol::Time clock() override { return os::ElapsedClock::now(); }
   bool is_crowded(protocol::Time now) override { return crowding_.is_crowded(now); }
   /// Movers with a core of their own take no time from the tasks, so there is none to save.

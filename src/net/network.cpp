@@ -60,7 +60,8 @@ class Network::TcpSocket final : public protocol::Socket {
     const bool is_new = poller_ == nullptr;
     if (is_new && loop != protocol::health_loop) {
       set(IPPROTO_TCP, TCP_NOTSENT_LOWAT,
-          loop == protocol::control_loop ? most_unsent_record_bytes : most_unsent_chunk_bytes);
+          loop == protocol::control_loop || loop > network_.movers_ ? most_unsent_record_bytes
+                                                                    : most_unsent_chunk_bytes);
     }
     poller_ = &network_.poller(loop);
     const std::uint32_t events = (ignores_input_ ? 0U : EPOLLIN) | (writable ? EPOLLOUT : 0U);
@@ -236,8 +237,9 @@ class Network::TcpSocket final : public protocol::Socket {
 };
 
 Network::Network(std::vector<os::Descriptor> listeners, unsigned movers,
-                 std::string congestion_control, wire::Detours detours)
-    : pollers_(movers + 2),
+                 std::string congestion_control, wire::Detours detours, unsigned shards)
+    : movers_(movers),
+      pollers_(movers + shards + 2),
       listeners_(std::move(listeners)),
       congestion_control_(std::move(congestion_control)),
       detours_(std::move(detours)) {

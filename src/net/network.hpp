@@ -18,7 +18,7 @@ class Network {
 
   /// With no `congestion_control`, it is chosen as `os::turn_off_pacing` says.
   Network(std::vector<os::Descriptor> listeners, unsigned movers,
-          std::string congestion_control = {}, wire::Detours detours = {});
+          std::string congestion_control = {}, wire::Detours detours = {}, unsigned shards = 0);
 
   protocol::Opened dial(const wire::Endpoint& endpoint, os::Packets packets = os::Packets::usual);
   protocol::Opened accept();
@@ -41,6 +41,7 @@ class Network {
   protocol::Opened wrap(os::Descriptor descriptor);
 
   LinkMeter link_meter_;
+  const unsigned movers_;
   std::vector<Poller> pollers_;
   std::vector<os::Descriptor> listeners_;
   std::atomic<std::size_t> next_listener_{0};  // They take turns, so that none starves another.

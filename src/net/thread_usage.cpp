@@ -60,7 +60,7 @@ void ThreadUsage::take_sample(Time now) {
     if (!member) continue;
     const os::ThreadTimes lap = member->timer.lap();
     all += lap;
-    if (loop != protocol::control_loop) movers += lap;
+    if (loop != protocol::control_loop && loop <= movers_) movers += lap;
     longest_ready = std::max(longest_ready, lap.running + lap.waiting);
   }
   running_ = running_.load() + all.running;

@@ -15,7 +15,8 @@
 
 namespace landfall::net {
 
-/// Measures how long the control thread and the movers run, and how long they wait for a core.
+/// Measures how long the control thread, the movers and the shards run, and how long they wait for
+/// a core.
 class ThreadUsage {
  public:
   /// Between samples. Only `Crowding` needs them this often, and only while the movers work.
@@ -24,8 +25,12 @@ class ThreadUsage {
   static constexpr std::chrono::milliseconds control_interval{1000};
 
   /// `warn` is called when the threads lack a core for long.
-  ThreadUsage(unsigned loops, Crowding& crowding, Function<void(std::string)> warn)
-      : members_(loops), crowding_(crowding), warn_(std::move(warn)) {}
+  ThreadUsage(unsigned movers, unsigned shards, Crowding& crowding,
+              Function<void(std::string)> warn)
+      : movers_(movers),
+        members_(1 + movers + shards),
+        crowding_(crowding),
+        warn_(std::move(warn)) {}
 
   /// From now on, the calling thread is the one that serves this loop.
   void enrol(protocol::LoopIndex loop);
@@ -51,6 +56,7 @@ class ThreadUsage {
   void take_sample(protocol::Time now);
   void warn_of_long_waits(protocol::Time now);
 
+  const unsigned movers_;
   std::mutex mutex_;
   std::condition_variable enrolled_;
   std::vector<std::optional<Member>> members_;  ///< By loop.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/resource.h>
+#include "bootstrap/environment.hpp"
 
 #include <filesystem>
 
@@ -76,6 +77,18 @@ unsigned progress_threads_for(const Options& options, bool is_packed) {
   return std::clamp<unsigned>(cores, 2, has_room ? 5 : 4);
 }
 
+/// They sleep unless the control thread is overloaded. A program that places the progress threads
+/// has left no cores for them.
+unsigned shards_for(const Options& options, Rank job_size, bool is_packed) {
+  constexpr std::size_t cores_for_a_shard = 4;
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  if (is_packed || options.reserved_cores > 0 || !options.progress_cores.empty() ||
+      descriptors.rlim_cur < 1024)
+    return 0;
+  return std::min<std::size_t>(os::rank_cores().size() / cores_for_a_shard, job_size - 1);
+}
+
 net::Placement placement_for(const Options& options) {
   if (options.reserved_cores == 0) return net::pinned_to(options.progress_cores);
   const std::vector<unsigned> cores = os::rank_cores();
@@ -88,16 +101,21 @@ net::Placement placement_for(const Options& options) {
 protocol::Config config_for(const Options& options, std::span<const wire::Member> roster,
                             bool is_packed) {
   const unsigned threads = progress_threads_for(options, is_packed);
+  const unsigned forced_shards = bootstrap::shards_from_environment();
+  const unsigned shards =
+      forced_shards != 0 ? forced_shards : shards_for(options, roster.size(), is_packed);
   protocol::Config config{.rank = options.rank,
                           .log_level = options.log_level,
                           .log_sink = shared_copy_of(options.log_sink),
                           .early_budget_bytes = options.early_budget_bytes,
                           .eager_bytes = options.eager_bytes,
                           .movers = threads - 1,
+                          .shards = shards > 1 ? shards : 0,
+                          .always_splits = forced_shards > 1,
                           .peer_timeout = options.peer_timeout,
                           .warn_after = options.warn_after};
   const std::uint32_t fewest = protocol::fewest_sockets(config, roster);
-  const std::uint32_t by_default = default_max_sockets(fewest, threads);
+  const std::uint32_t by_default = default_max_sockets(fewest, threads + config.shards);
   config.max_sockets = options.max_sockets != 0 ? options.max_sockets : by_default;
   if (config.max_sockets < fewest) {
     throw Exception(

@@ -95,7 +95,8 @@ void stop(Engine& engine) { engine.sessions().begin_exit(/*closes=*/false); }
 
 /// False if the node cannot go on to close.
 bool begin_to_close(Core& core) {
-  if (core.loop.is_own_thread()) {
+  if (core.loop.is_shards_thread()) core.loop.abandon_shard();
+  if (core.loop.is_own_thread() && !core.loop.is_shards_thread()) {
     // This thread is inside a turn, so no other can take one.
     core.loop.close_in_last_turn();
     core.loop.run_in_last_turn([](Engine& engine) { engine.sessions().begin_closing(); });
@@ -106,7 +107,8 @@ bool begin_to_close(Core& core) {
     return false;
   }
   const auto close = [](Engine& engine) { engine.sessions().begin_exit(/*closes=*/true); };
-  if (run_on_engine(core, close, longest_wait_for_the_engine)) return true;
+  if (!core.loop.is_shards_thread() && run_on_engine(core, close, longest_wait_for_the_engine))
+    return true;
   core.loop.unheard_failures()->add(UnheardFailures::next_drain, 0, [] {
     return protocol::make_cause(
         ErrorCode::closed,

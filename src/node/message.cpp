@@ -23,8 +23,9 @@ Message& Message::operator=(Message&& other) noexcept {
 
 Message::~Message() {
   if (operation_ == nullptr) return;
-  core_->loop.post(*operation_,
-                   [](Operation& message) { message.engine->standing().release(message); });
+  core_->loop.post(
+      *operation_, [](Operation& message) { message.engine->standing().release(message); },
+      operation_->peer());
 }
 
 Rank Message::source() const { return operation_->peer(); }
@@ -78,9 +79,12 @@ void Offer::accept_scatter(std::span<const MutableBuffer> pieces, Callback callb
   }
   if (!taken.core_->validate(receive, /*has_matched=*/true)) return;
   receive->message_id = static_cast<std::uint64_t>(std::exchange(taken.id_, OperationId::none));
-  taken.core_->loop.post(*receive.release(), [](Operation& accepted) {
-    accepted.engine->standing().accept(accepted.message_id, accepted);
-  });
+  taken.core_->loop.post(
+      *receive.release(),
+      [](Operation& accepted) {
+        accepted.engine->standing().accept(accepted.message_id, accepted);
+      },
+      taken.source_);
 }
 
 void Offer::reject() {

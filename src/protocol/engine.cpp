@@ -18,20 +18,34 @@ Engine::Engine(Config config, EngineHost& host, SharedState& shared,
     : config_(std::move(config)),
       host_(host),
       shared_(shared),
-      clock_(host.clock(), config_.longest_turn()),
+      shards_(config_.shards, static_cast<Rank>(roster.size())),
+      clock_(shards_, host.clock(), config_.longest_turn()),
       next_tick_(now() + config_.pace()),
       peers_(peers_of(roster)) {
   sessions_.start();
 }
 
 void Engine::begin_turn() {
-  clock_.advance(host_.clock());
+  // A shard's clock goes on from the node's, which is therefore never behind it.
+  if (shards_.are_lent()) *clock_ = clock_.of_node();
+  clock_->advance(host_.clock());
   copies_.set_streaming(links_.has_served_a_stream());
   links_.begin_turn();
-  shared_.turn_began.store(wall_time(), std::memory_order_relaxed);
+  if (!shards_.are_lent()) shared_.turn_began.store(wall_time(), std::memory_order_relaxed);
+}
+
+bool Engine::end_turn_of_shard() {
+  messaging_.take_turn(false);
+  messaging_.deliver();
+  links_.flush();
+  messaging_.deliver();
+  balancer_.note_turn(host_.clock() - wall_time());
+  return links_.has_work() || messaging_.has_deferred_work();
 }
 
 bool Engine::end_turn() {
+  if (shards_.are_lent()) return end_turn_of_shard();
+  shards_.run_errands();
   const bool is_tick = now() >= next_tick_ && !closed_;
   if (is_tick) handle_tick();
   if (views_.has_work()) views_.take_turn();
@@ -51,10 +65,56 @@ bool Engine::end_turn() {
          watchlist_.is_sweeping() || views_.has_work();
 }
 
-void Engine::take_over(Operation& held) {
+bool Engine::lend_shards(bool has_posts_left) {
+  // Meanwhile nobody reads the sockets.
+  constexpr unsigned most_turns_without_lending = 4;
+  if (shards_.count() == 0) return false;
+  balancer_.note_turn(host_.clock() - wall_time());
+  const bool has_new_owners = balancer_.review(wall_time());
+  if (!shards_.are_wanted() && !shards_.is_split()) return false;
+
+  bool may_split =
+      shards_.are_wanted() && messaging_.suits_shards() && shared_.copy_watch.is_calm();
+  for (ShardIndex shard = 1; shard <= shards_.count(); ++shard)
+    may_split = may_split && shards_.copy_watch(shard).is_calm();
+  const bool is_needed = has_posts_left || messaging_.has_deferred_work() || views_.has_work() ||
+                         watchlist_.is_sweeping();
+  if (shards_.is_split() &&
+      (!may_split || (is_needed && ++turns_without_lending_ > most_turns_without_lending))) {
+    if (shards_.are_wanted()) balancer_.note_merge(wall_time());
+    assign_slices({});
+    return false;
+  }
+  if (!may_split) return false;
+  if (shards_.is_split() ? has_new_owners : !is_needed) assign_slices(balancer_.owners());
+  if (is_needed) return false;
+  turns_without_lending_ = 0;
+  must_wake_all_ = must_wake_all_ || could_use_a_receive();
+  ledger_.lend_shards();
+  links_.lend_shards();
+  shards_.lend();
+  return true;
+}
+
+void Engine::assign_slices(std::span<const ShardIndex> owners) {
+  turns_without_lending_ = 0;
+  must_wake_all_ = true;
+  shards_.assign(owners);
+  links_.follow_owners();
+}
+
+void Engine::recall_shards() {
+  must_wake_all_ = false;
+  shards_.recall();
+  ledger_.recall_shards();
+  links_.recall_shards();
+  inbox().deliveries().recall_shards();
+}
+
+void Engine::take_over(Operation& held, ShardIndex shard) {
   Copies::begin(peers_[held.peer()], held);
   outbox().bundler().close();
-  links_.abandon_turn();
+  links_.abandon_turn(shard);
   log(LogLevel::info, held.describe() + " waits for its buffer, or its thread for a core");
 }
 
@@ -79,8 +139,9 @@ void Engine::sweep_peers() {
 }
 
 Time Engine::deadline() const {
+  if (shards_.current() != whole_node) return links_.deadline();
   const Time own = std::min(next_tick_, connector_.deadline());
-  return closed_ ? never : std::min(clock_.to_wall(own), links_.deadline());
+  return closed_ ? never : std::min(clock_->to_wall(own), links_.deadline());
 }
 
 void Engine::watch(const Sources& peers) {

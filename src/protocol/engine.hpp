@@ -2,6 +2,7 @@
 
 #include <span>
 #include <vector>
+#include "protocol/balancer.hpp"
 
 #include "protocol/base/config.hpp"
 #include "protocol/base/ledger.hpp"
@@ -24,6 +25,9 @@ namespace landfall::protocol {
 ///
 /// One thread drives it, in turns: `begin_turn`, any inputs, `end_turn`. Only `claim_express_lane`
 /// may be called from elsewhere.
+///
+/// After a turn it may lend its `Shards`. Their threads then take turns in the same way, each in a
+/// `Shards::Scope`, with the sockets, sends and receives of its own peers as the only inputs.
 class Engine final : public BulkClient, public HealthClient, public Reporter {
  public:
   Engine(Config config, EngineHost& host, SharedState& shared,
@@ -42,9 +46,21 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
            !messaging_.has_deferred_work();
   }
 
+  /// Follows each of the node's turns, and may split or merge the engine. If it returns true, the
+  /// shards are lent, and the node
+  /// may only ask for its `deadline` until it has recalled them. If not, a split engine needs
+  /// another turn at once.
+  bool lend_shards(bool has_posts_left);
+  /// Right after that: whether the shard must take a turn, even with no event or post.
+  [[nodiscard]] bool must_wake(ShardIndex shard) const {
+    return must_wake_all_ || links_.has_work_for(shard);
+  }
+  /// No shard may be in a turn, unless that will never end.
+  void recall_shards();
+
   /// Call it before the next `begin_turn`, if the last turn is held up in the copy of `held` and
   /// will never end. `handle_copied` must follow when that copy does.
-  void take_over(Operation& held);
+  void take_over(Operation& held, ShardIndex shard = whole_node);
   void handle_copied(Operation& operation) { messaging_.handle_copied(operation); }
 
   // Inputs from the application. The parts take the rest directly.
@@ -126,6 +142,7 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   /// For tests.
   void set_bundle_rules(const BundleRules& rules) { config_.bundles = rules; }
   EngineHost& host() { return host_; }
+  Shards& shards() { return shards_; }
   Ledger& ledger() { return ledger_; }
   Links& links() { return links_; }
   Connector& connector() { return connector_; }
@@ -145,8 +162,8 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
 
   /// The node's own clock, which leaves out its pauses: nobody can answer a process that is
   /// stopped.
-  [[nodiscard]] Time now() const { return clock_.awake(); }
-  [[nodiscard]] Time wall_time() const { return clock_.wall(); }
+  [[nodiscard]] Time now() const { return clock_->awake(); }
+  [[nodiscard]] Time wall_time() const { return clock_->wall(); }
 
   void tell_bulk(Function<void(Bulk&)> command) { host_.tell_bulk(std::move(command)); }
   void log(LogLevel level, std::string text) override;
@@ -159,6 +176,8 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
     std::uint64_t lines = 0;
   };
 
+  bool end_turn_of_shard();
+  void assign_slices(std::span<const ShardIndex> owners);
   void handle_tick();
   void sweep_peers();
   /// Null unless `member` is the process that this node takes for that rank.
@@ -169,7 +188,11 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   Config config_;
   EngineHost& host_;
   SharedState& shared_;
-  AwakeClock clock_;
+  Shards shards_;
+  PerShard<AwakeClock> clock_;
+  Balancer balancer_{config_, shards_, wall_time()};
+  unsigned turns_without_lending_ = 0;
+  bool must_wake_all_ = false;
   Time next_tick_;
   Time next_warning_{};
   AgeWarnings of_sends_;
@@ -178,17 +201,17 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   bool health_finished_ = false;
 
   std::vector<Peer> peers_;
-  Copies copies_{host_, shared_.copy_watch};
-  Ledger ledger_;
-  const NodeContext context_{config_, host_, clock_, peers_, ledger_, *this};
+  Copies copies_{host_, shared_.copy_watch, shards_};
+  Ledger ledger_{shards_};
+  const NodeContext context_{config_, host_, shards_, clock_, peers_, ledger_, *this};
   Signs signs_{context_};
   // The parts only keep these references while they are made, so some may be to later ones.
   Links links_{context_, sessions_, connector_, messaging_, signs_};
   Endings endings_{context_, shared_};
   Sessions sessions_{context_,   links_, connector_, messaging_,
                      watchlist_, views_, signs_,     endings_};
-  Connector connector_{config_, clock_, host_, shared_, size(), sessions_};
-  Watchlist watchlist_{size(), clock_.wall()};
+  Connector connector_{config_, clock_.of_node(), host_, shared_, size(), sessions_};
+  Watchlist watchlist_{size(), wall_time()};
   SessionBridge session_bridge_{links_, sessions_};
   Messaging messaging_{{context_, shared_.presence, copies_, session_bridge_}};
   Views views_{context_, sessions_, messaging_};

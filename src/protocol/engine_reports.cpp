@@ -66,8 +66,8 @@ Snapshot Engine::snapshot() {
                               .early_bytes = peer.in.held_bytes,
                               .counters = peer.counters()});
   }
-  for (const Operation& operation : ledger_.pending()) {
-    if (snapshot.oldest.size() == max_listed_operations) break;
+  for (const Operation* const each : ledger_.oldest_pending(max_listed_operations)) {
+    const Operation& operation = *each;
     const auto ranks = operation.sources.ranks();
     snapshot.oldest.push_back(
         {.is_send = operation.kind == Kind::send,

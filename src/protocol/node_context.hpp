@@ -28,7 +28,8 @@ class Reporter {
 struct NodeContext {
   const Config& config;
   EngineHost& host;
-  const AwakeClock& clock;
+  Shards& shards;
+  const PerShard<AwakeClock>& clock;
   std::span<Peer> peers;
   Ledger& ledger;
   Reporter& reporter;
@@ -38,8 +39,8 @@ struct NodeContext {
   [[nodiscard]] bool is_self(const Peer& peer) const { return peer.rank() == config.rank; }
   [[nodiscard]] Rank size() const { return static_cast<Rank>(peers.size()); }
   /// The node's own clock, which leaves out its pauses.
-  [[nodiscard]] Time now() const { return clock.awake(); }
-  [[nodiscard]] Time wall_time() const { return clock.wall(); }
+  [[nodiscard]] Time now() const { return clock->awake(); }
+  [[nodiscard]] Time wall_time() const { return clock->wall(); }
   void tell_health(Function<void(Health&)> command) const {
     host.tell_health(std::move(command), /*is_urgent=*/true);
   }

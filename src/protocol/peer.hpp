@@ -45,6 +45,7 @@ struct Link : Connection {
   bool has_confirmed = false;  ///< Some message, which may be ahead of its acknowledgement.
   bool has_announced = false;  ///< Some message, since a trouble in which one was lost.
   bool write_failed = false;
+  bool awaits_node = false;  ///< A shard has read something that only the node can deal with.
   bool retiring = false;
   bool bye_sent = false;
   bool bye_received = false;

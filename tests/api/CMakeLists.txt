@@ -1,4 +1,5 @@
 landfall_test_suite(landfall_test_support)
+landfall_repeat_with_shards(AtOnceBetweenRanks.* CancelAmongPeers.* SeveralSources.* SubscriptionRanges.* OpenOffers.*)
 
 # Registering such a destructor takes the loader's lock, so `join` would hang inside `dlopen`.
 add_test(NAME Library.HasNoThreadLocalWithADestructor

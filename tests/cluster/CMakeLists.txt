@@ -1,4 +1,5 @@
 landfall_test_suite(landfall_test_support)
+landfall_repeat_with_shards(*ExitInsideATurn.* At/SlowRecords.PostedLast/* At/SlowRecords.FailOnly*)
 add_dependencies(cluster_tests landfall_cli)
 target_sources(cluster_tests PRIVATE ../bootstrap/host.cpp)
 

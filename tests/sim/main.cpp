@@ -23,6 +23,7 @@ struct Request {
   unsigned jobs = 1;
   double list_over_s = 10;
   bool traced = false;
+  bool has_shards = false;
   Scale scale = Scale::ordinary;
 };
 
@@ -66,7 +67,7 @@ Outcome run_guarded(std::uint64_t seed, const Request& request) {
       .it_interval = {},
       .it_value = {.tv_sec = request.scale == Scale::large ? 600 : 60, .tv_usec = 0}};
   setitimer(ITIMER_VIRTUAL, &cpu_limit, nullptr);
-  return run_schedule(seed, request.traced ? &trace : nullptr, request.scale);
+  return run_schedule(seed, request.traced ? &trace : nullptr, request.scale, request.has_shards);
 }
 
 void run_seeds(const Request& request, Totals& totals) {
@@ -143,6 +144,7 @@ int main(int argc, char** argv) {
          "--bundles", [&] { request.scale = Scale::bundles; },
          "Runs of small messages, which go in bundles")
       ->excludes(large);
+  app.add_flag("--shards", request.has_shards, "Each process has up to four shards");
   app.add_flag("--trace", request.traced, "Print all that happens")->excludes(count);
   CLI11_PARSE(app, argc, argv);
   for (const int signal : {SIGABRT, SIGSEGV, SIGFPE, SIGVTALRM}) std::signal(signal, report_crash);

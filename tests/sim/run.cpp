@@ -5,9 +5,10 @@
 
 namespace landfall::sim {
 
-Outcome run_schedule(std::uint64_t seed, std::string* trace, Scale scale) {
+Outcome run_schedule(std::uint64_t seed, std::string* trace, Scale scale, bool has_shards) {
   const bool is_large = scale == Scale::large;
   World world(seed, trace);
+  world.physics.has_shards = has_shards;
   if (scale == Scale::views) return run_views(world);
   if (scale == Scale::blame) return run_blame(world);
   Settings settings = is_large ? choose_large_settings(world) : choose_settings(world);

@@ -9,8 +9,9 @@ namespace landfall::sim {
 /// has programs and rules of its own. One of bundles has runs of messages, and bundles all it can.
 enum class Scale { ordinary, large, flows, views, blame, bundles };
 
-/// Plays the schedule that `seed` stands for, and checks it. With `trace`, also tells the story.
+/// Plays the schedule that `seed` stands for, and checks it. With `trace`, also tells the story. If
+/// it `has_shards`, each process draws a number of those.
 Outcome run_schedule(std::uint64_t seed, std::string* trace = nullptr,
-                     Scale scale = Scale::ordinary);
+                     Scale scale = Scale::ordinary, bool has_shards = false);
 
 }  // namespace landfall::sim

@@ -1,1 +1,2 @@
 landfall_test_suite(landfall_test_support)
+landfall_repeat_with_shards(Gets.*)

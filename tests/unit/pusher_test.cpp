@@ -42,13 +42,14 @@ TEST(Pusher, SharesNoStateOfAPeerWithAStandInThatInterruptsItsCopy) {
   roster[1].rank = 1;
   SharedState shared(roster.size());
   Engine engine({}, host, shared, roster);
-  const AwakeClock clock(host.clock(), engine.config().longest_turn());
-  Copies copies(host, shared.copy_watch);
+  const PerShard<AwakeClock> clock(engine.shards(), host.clock(), engine.config().longest_turn());
+  Copies copies(host, shared.copy_watch, engine.shards());
   SessionBridge sessions(engine.links(), engine.sessions());
-  const Context context{{engine.config(), host, clock, engine.peers(), engine.ledger(), engine},
-                        shared.presence,
-                        copies,
-                        sessions};
+  const Context context{
+      {engine.config(), host, engine.shards(), clock, engine.peers(), engine.ledger(), engine},
+      shared.presence,
+      copies,
+      sessions};
   Pusher pusher(context);
 
   std::vector<std::byte> block(wire::max_eager_bytes * 2);
@@ -59,7 +60,7 @@ TEST(Pusher, SharesNoStateOfAPeerWithAStandInThatInterruptsItsCopy) {
   }
   Peer& peer = engine.peer(1);
   peer.out.push.is_invited = true;
-  pusher.begin(peer, sends[0], 0, clock.wall());
+  pusher.begin(peer, sends[0], 0, clock->wall());
 
   enum class Phase { starting, copying, taken_over };
   std::atomic<Phase> phase = Phase::starting;
@@ -75,7 +76,7 @@ TEST(Pusher, SharesNoStateOfAPeerWithAStandInThatInterruptsItsCopy) {
     shared.copy_watch.doubt();
     EXPECT_EQ(shared.copy_watch.take_over(), sends.data());
     pusher.end(peer);
-    pusher.begin(peer, sends[1], 1, clock.wall());
+    pusher.begin(peer, sends[1], 1, clock->wall());
     phase.store(Phase::taken_over, std::memory_order_release);
   });
   std::vector<std::byte> space(wire::max_eager_frames_bytes);

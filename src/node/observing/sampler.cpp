@@ -139,11 +139,9 @@ void Sampler::sample(Engine& engine, bool is_worker_awake, bool is_any_awake) {
   if (is_any_awake) ++activity_.active;
   std::set<Rank> awaited;
   std::size_t count = 0;
-  const auto& pending = engine.ledger().pending();
-  for (auto newest = pending.rbegin();
-       newest != pending.rend() && count < most_operations_looked_at &&
-       !is_left_standing(*newest, engine);
-       ++newest, ++count) {
+  for (const Operation* const newest : engine.ledger().newest_pending(most_operations_looked_at)) {
+    if (is_left_standing(*newest, engine)) break;
+    ++count;
     if (newest->names_one_peer()) awaited.insert(newest->peer());
   }
   for (const auto& waits : engine.ledger().other_waits())

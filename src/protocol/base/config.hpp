@@ -67,6 +67,9 @@ struct Config {
   /// the sockets for data.
   std::uint32_t max_relayed_sockets = 512;
   unsigned movers = 1;
+  /// Threads that may share the peers' records, in the control thread's place. 0 or at least 2.
+  unsigned shards = 0;
+  bool always_splits = false;  ///< Otherwise they do so only while one thread would be too slow.
   std::uint64_t min_window_bytes = 128 << 10;
   BundleRules bundles{};
   /// Each rank exchanges heartbeats with this many others on either side of it.
@@ -86,6 +89,10 @@ struct Config {
 
   Duration peer_timeout = 6s;
   Duration warn_after = 60s;
+
+  [[nodiscard]] LoopIndex loop_of_shard(unsigned shard) const {
+    return shard == 0 ? control_loop : movers + shard;
+  }
 
   // These follow the timeout. A tick is 0.1 s by default.
   [[nodiscard]] Duration tick() const { return peer_timeout / 60; }

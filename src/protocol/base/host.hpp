@@ -34,7 +34,7 @@ inline constexpr Time never = Time::max();
 /// Names a socket in readiness events. Tokens are never reused, so a late event finds nothing.
 using Token = std::uint64_t;
 
-/// Loop 0 runs the Engine. Loops 1 and up are the movers, which run Bulk.
+/// Loop 0 runs the Engine. Loops 1 and up are the movers, which run Bulk, and then any shards.
 using LoopIndex = unsigned;
 inline constexpr LoopIndex control_loop = 0;
 /// Runs Health.
@@ -122,6 +122,8 @@ class EngineHost {
 
   /// Runs what the application has posted so far.
   virtual void run_posted() = 0;
+  /// For a shard: whether any post waits that only the node can run.
+  [[nodiscard]] virtual bool has_posts_for_the_node() const { return false; }
   /// Pushes callbacks into the ready queue, and `clock` says when.
   virtual void deliver(Batch batch) = 0;
   virtual Time clock() = 0;

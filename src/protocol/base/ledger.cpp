@@ -49,42 +49,131 @@ bool has_listener(const Operation& operation) {
   return !Forwarder::may_be_in(operation.callback, operation.newest_forwarder);
 }
 
+/// The first operations of all pages together, given each page's in that order.
+std::vector<const Operation*> first_of(const auto& pages, std::size_t most, auto goes_before,
+                                       auto operations_of) {
+  std::vector<const Operation*> found;
+  for (const auto& page : pages) {
+    auto [next, end] = operations_of(page);
+    for (std::size_t n = 0; n < most && next != end; ++n) found.push_back(&*next++);
+  }
+  std::ranges::stable_sort(found, goes_before, &Operation::order);
+  found.resize(std::min(found.size(), most));
+  return found;
+}
+
 bool is_dropped(const Hold& hold) { return hold.awaited && hold.awaited->is_dropped(); }
 
 }  // namespace
 
-[[gnu::noinline]] void Ledger::switch_to(ChannelId channel) {
-  if (last_used_->operations.empty()) by_channel_.erase(*last_used_);
-  last_used_ = &by_channel_.find_or_add({.channel = channel});
+[[gnu::noinline]] void Ledger::Page::switch_to(ChannelId channel) {
+  if (last_used->operations.empty()) by_channel.erase(*last_used);
+  last_used = &by_channel.find_or_add({.channel = channel});
+}
+
+Operation* Ledger::find(std::uint64_t id) const {
+  const auto offset = reinterpret_cast<std::uintptr_t>(Operation::claimant_of(id)) -
+                      reinterpret_cast<std::uintptr_t>(pages_.get());
+  if (offset >= page_count_ * sizeof(Page)) return nullptr;
+  if (shards_.are_lent()) {
+    const auto page = static_cast<unsigned>(offset / sizeof(Page));
+    if (page == shards_.slices() || !shards_.may_touch_slice(page)) return nullptr;
+  }
+  return Operation::find(id);
+}
+
+void Ledger::lend_shards() {
+  turn_.for_each([this](Turn& turn) { turn.opened = turn_.of_node().opened; });
+  undrained_pages_ = std::ranges::count_if(pages(), [this](const Page& page) {
+    return !drains_.empty() && has_any_before(page.pending, *drains_.front());
+  });
+}
+
+/// Only a shard whose turn was cut short has completions left.
+void Ledger::recall_shards() {
+  Turn& own = turn_.of_node();
+  turn_.for_each([&own, lent_at = own.opened](Turn& turn) {
+    own.opened += turn.opened - lent_at;
+    own.last_ready_at = std::max(own.last_ready_at, turn.last_ready_at);
+    own.ready.append(std::move(turn.ready));
+    own.inner.append(std::move(turn.inner));
+    std::ranges::copy(turn.at_once, std::back_inserter(own.at_once));
+    std::ranges::copy(turn.unstamped, std::back_inserter(own.unstamped));
+    turn.at_once.clear();
+    turn.unstamped.clear();
+  });
+}
+
+std::uint64_t Ledger::open_count() const {
+  std::uint64_t count = 0;
+  for (const Page& page : pages()) count += page.open_count;
+  return count;
+}
+
+std::vector<const Operation*> Ledger::oldest_pending(std::size_t most) const {
+  return first_of(pages(), most, std::less{}, [](const Page& page) {
+    return std::pair(page.pending.begin(), page.pending.end());
+  });
+}
+
+std::vector<const Operation*> Ledger::newest_pending(std::size_t most) const {
+  return first_of(pages(), most, std::greater{}, [](const Page& page) {
+    return std::pair(page.pending.rbegin(), page.pending.rend());
+  });
+}
+
+bool Ledger::is_any_pending(absl::FunctionRef<bool(const Operation&)> is_wanted) const {
+  return std::ranges::any_of(
+      pages(), [&](const Page& page) { return std::ranges::any_of(page.pending, is_wanted); });
+}
+
+bool Ledger::has_untaken_on(ChannelId channel) {
+  return std::ranges::any_of(
+      pages(), [=](Page& page) { return !page.use_channel(channel).operations.empty(); });
 }
 
 Operation* Ledger::take_next_on(ChannelId channel) {
-  auto& operations = use_channel(channel).operations;
-  if (operations.empty()) return nullptr;
-  Operation& oldest = operations.front();
-  operations.pop_front();
-  return &oldest;
+  Operation* oldest = nullptr;
+  for (Page& page : pages()) {
+    if (page.open_count == 0) continue;
+    auto& operations = page.use_channel(channel).operations;
+    if (!operations.empty() && (oldest == nullptr || operations.front().order < oldest->order))
+      oldest = &operations.front();
+  }
+  if (oldest != nullptr) oldest->by_channel.unlink();
+  return oldest;
 }
 
 const Operation* Ledger::take_next_posted_by(Time time) {
-  return not_taken_ == pending_.end() || not_taken_->posted_at > time ? nullptr : &*not_taken_++;
+  for (Page& page : pages()) {
+    if (page.not_taken != page.pending.end() && page.not_taken->posted_at <= time)
+      return &*page.not_taken++;
+  }
+  return nullptr;
 }
 
 void Ledger::open(Operation& operation) {
-  operation.set_claimant(this);
-  operation.order = ++opened_;
-  ++open_count_;
+  const bool is_for_a_peer = is_transfer(operation.kind) && operation.names_one_peer();
+  operation.page = is_for_a_peer ? shards_.slice_of(operation.peer()) : page_count_ - 1;
+  assert(is_for_a_peer ? shards_.may_touch(operation.peer()) : !shards_.are_lent());
+  Page& page = pages_[operation.page];
+  operation.set_claimant(&page);
+  operation.order = ++turn_->opened;
+  ++page.open_count;
   if (operation.kind != Kind::drain && operation.kind != Kind::readmit) {
-    use_channel(operation.channel).operations.push_back(operation);
+    page.use_channel(operation.channel).operations.push_back(operation);
   }
-  if (operation.revoke_on_close) ++to_revoke_on_close_[operation.channel];
+  if (operation.revoke_on_close) {
+    const Shards::Guard guard(shards_);
+    ++to_revoke_on_close_[operation.channel];
+  }
   if (operation.unannounced || operation.is_hidden() || operation.kind == Kind::standing ||
       operation.kind == Kind::readmit) {
     return;
   }
   if (operation.kind != Kind::drain) {
-    pending_.push_back(operation);
-    if (not_taken_ == pending_.end()) --not_taken_;
+    page.pending.push_back(operation);
+    if (page.not_taken == page.pending.end()) --page.not_taken;
     return;
   }
   operation.failure = unreported_ ? unreported_ : unreported_in_view_;
@@ -94,10 +183,19 @@ void Ledger::open(Operation& operation) {
 }
 
 void Ledger::complete(Operation& operation) {
+  const Shards::Guard guard(
+      shards_, operation.failure || operation.revoke_on_close || is_on_the_common_page(operation));
   if (operation.failure) note_failure(operation);
-  const bool was_oldest = !pending_.empty() && &pending_.front() == &operation;
+  const AgeList& pending = pages_[operation.page].pending;
+  const bool held_a_drain = !drains_.empty() && has_any_before(pending, *drains_.front());
   queue(operation);
-  if (was_oldest) complete_drains();
+  if (held_a_drain && !has_any_before(pending, *drains_.front())) note_page_drained();
+}
+
+void Ledger::note_page_drained() {
+  if (!shards_.are_lent()) return complete_drains();
+  const Shards::Guard guard(shards_);
+  if (--undrained_pages_ == 0) shards_.call_node();
 }
 
 void Ledger::note_failure(Operation& operation) {
@@ -164,10 +262,12 @@ void Ledger::complete_early(Operation& operation, CauseRef failure) {
   report.revoke_on_close = std::exchange(operation.revoke_on_close, false);
   report.on_completion = operation.on_completion;
   report.failure = std::move(failure);
-  if (not_taken_ != pending_.end() && &*not_taken_ == &operation) ++not_taken_;
+  report.page = operation.page;
+  Page& page = pages_[operation.page];
+  if (page.not_taken != page.pending.end() && &*page.not_taken == &operation) ++page.not_taken;
   report.by_age.swap_nodes(operation.by_age);
   operation.is_inner = true;
-  ++open_count_;
+  ++page.open_count;
   complete(report);
 }
 
@@ -178,7 +278,7 @@ void Ledger::excuse_views_before(std::uint64_t view) {
 }
 
 void Ledger::open(Hold& hold) {
-  hold.order = ++opened_;
+  hold.order = ++turn_->opened;
   if (!hold.holds_drains) return holds_beside_drains_.push_back(hold);
   (hold.borrows_buffer ? holds_with_buffers_ : holds_).push_back(hold);
 }
@@ -205,7 +305,8 @@ void Ledger::note_unheard(const Operation& transfer, const Cause& cause) {
 
 void Ledger::give_up_transfers() {
   const Cause exited{ErrorCode::closed, "the process exited while it was pending"};
-  for (const Operation& operation : pending_) {
+  for (const Operation* const each : oldest_pending(SIZE_MAX)) {
+    const Operation& operation = *each;
     const bool has_succeeded = operation.stage == Operation::Stage::decided && !operation.failure;
     if (!has_succeeded && (operation.kind == Kind::send || !has_listener(operation)))
       note_unheard(operation, exited);
@@ -261,10 +362,11 @@ void Ledger::close(Operation& operation) {
   assert(operation.stage != Operation::Stage::completed && !operation.with_movers);
   operation.stage = Operation::Stage::completed;
   operation.set_claimant(nullptr);
-  --open_count_;
-  if (not_taken_ != pending_.end() && &*not_taken_ == &operation) ++not_taken_;
+  Page& page = pages_[operation.page];
+  --page.open_count;
+  if (page.not_taken != page.pending.end() && &*page.not_taken == &operation) ++page.not_taken;
   operation.by_age.unlink();
-  use_channel(operation.channel);
+  page.use_channel(operation.channel);
   operation.by_channel.unlink();
   operation.by_peer.unlink();
   operation.by_tag.unlink();
@@ -279,19 +381,24 @@ void Ledger::queue(Operation& operation) {
     operation.delivery = Delivery::not_delivered;
   }
   operation.action = operation.on_completion;
-  (operation.is_inner ? inner_ : ready_).push(&operation);
-  if (operation.at_once && !operation.failure) at_once_.push_back(&operation);
-  if (!operation.is_inner || observer_ != nullptr) unstamped_.push_back(&operation);
+  Turn& turn = *turn_;
+  (operation.is_inner ? turn.inner : turn.ready).push(&operation);
+  if (operation.at_once && !operation.failure) turn.at_once.push_back(&operation);
+  if (!operation.is_inner || observer() != nullptr) turn.unstamped.push_back(&operation);
 }
 
 bool Ledger::has_due_drains() const {
-  if (drains_.empty() || has_any_before(pending_, *drains_.front())) return false;
+  const auto holds_it = [this](const Page& page) {
+    return has_any_before(page.pending, *drains_.front());
+  };
+  if (drains_.empty() || std::ranges::any_of(pages(), holds_it)) return false;
   if (has_any_before(holds_with_buffers_, *drains_.front())) return false;
   for (const Hold& hold : holds_beside_drains_) {
     if (hold.order < drains_.front()->order && is_dropped(hold)) return false;
   }
   // A post that was made under a hold may still be pending, and its callback must be queued first.
-  return !has_any_before(holds_, *drains_.front()) || (holds_end_ && pending_.empty());
+  return !has_any_before(holds_, *drains_.front()) ||
+         (holds_end_ && !is_any_pending([](const Operation&) { return true; }));
 }
 
 void Ledger::complete_drains() {
@@ -321,6 +428,7 @@ std::vector<ChannelId> Ledger::channels_to_revoke_on_close() const {
 }
 
 void Ledger::add_log_job(Function<void(std::uint64_t dropped)> write) {
+  const Shards::Guard guard(shards_);
   if (log_jobs_.use_count() > max_log_jobs) {
     ++dropped_log_jobs_;
     return;
@@ -330,42 +438,52 @@ void Ledger::add_log_job(Function<void(std::uint64_t dropped)> write) {
 }
 
 void Ledger::stamp(Time now) {
-  if (observer_ != nullptr) observer_->note_completions(unstamped_);
-  last_ready_at_ = now;
-  for (Operation* operation : unstamped_) operation->ready_at = now;
-  unstamped_.clear();
+  Turn& turn = *turn_;
+  if (observer() != nullptr) {
+    const Shards::Guard guard(shards_);
+    if (observer() != nullptr) observer()->note_completions(turn.unstamped);
+  }
+  turn.last_ready_at = now;
+  for (Operation* operation : turn.unstamped) operation->ready_at = now;
+  turn.unstamped.clear();
 }
 
 void Ledger::deliver(EngineHost& host) {
   memory::finish_streaming();
-  if (!is_reporting_) return;
-  if (!inner_.empty()) {
-    if (observer_ != nullptr) stamp(host.clocks().application);
-    Batch(std::move(inner_)).run_all();
+  Turn& turn = *turn_;
+  if (!is_reporting_ || (turn.inner.empty() && turn.ready.empty())) return;
+  if (!turn.unstamped.empty()) stamp(host.clocks().application);
+  if (!turn.inner.empty() || !turn.at_once.empty()) {
+    turn.is_calling_back = shards_.are_lent();
+    if (turn.is_calling_back) shards_.callback_mutex().lock();
+    Batch(std::move(turn.inner)).run_all();
+    run_jobs_at_once(turn, host);
+    if (std::exchange(turn.is_calling_back, false)) shards_.callback_mutex().unlock();
   }
-  if (ready_.empty()) return;
-  if (!unstamped_.empty()) stamp(host.clocks().application);
-  if (!at_once_.empty()) run_jobs_at_once(host);
-  if (!ready_.empty()) host.deliver(std::move(ready_));
+  if (!turn.ready.empty()) host.deliver(std::move(turn.ready));
 }
 
 bool Ledger::abandon_delivery(EngineHost& host) {
-  if (is_in_a_job_at_once_ && !ready_.empty()) host.deliver(std::move(ready_));
-  return ready_.empty();
+  Turn& turn = *turn_;
+  if (turn.is_in_a_job_at_once && !turn.ready.empty()) host.deliver(std::move(turn.ready));
+  if (!turn.ready.empty()) return false;
+  turn.at_once.clear();
+  if (std::exchange(turn.is_calling_back, false)) shards_.callback_mutex().unlock();
+  return true;
 }
 
 /// Whatever completed before one of them enters the ready queue first, which keeps each tag's
 /// order.
-void Ledger::run_jobs_at_once(EngineHost& host) {
-  for (Job* const job : at_once_) {
+void Ledger::run_jobs_at_once(Turn& turn, EngineHost& host) {
+  for (Job* const job : turn.at_once) {
     Batch earlier;
-    for (Job* next = ready_.pop(); next != job; next = ready_.pop()) earlier.push(next);
+    for (Job* next = turn.ready.pop(); next != job; next = turn.ready.pop()) earlier.push(next);
     if (!earlier.empty()) host.deliver(std::move(earlier));
-    is_in_a_job_at_once_ = true;
+    turn.is_in_a_job_at_once = true;
     job->run();
-    is_in_a_job_at_once_ = false;
+    turn.is_in_a_job_at_once = false;
   }
-  at_once_.clear();
+  turn.at_once.clear();
 }
 
 }  // namespace landfall::protocol

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <deque>
 #include <map>
 #include <vector>
+#include "protocol/base/shards.hpp"
 
 #include "protocol/base/gap_observer.hpp"
 #include "protocol/base/host.hpp"
@@ -41,8 +43,11 @@ class Ledger {
  public:
   using AgeList = List<Operation, &Operation::by_age>;
 
+  explicit Ledger(Shards& shards) : shards_(shards) {}
+
   void open(Operation& operation);
-  [[nodiscard]] Operation* find(std::uint64_t id) const { return Operation::find(id, *this); }
+  /// Null unless it is open. A shard finds only those that were posted for its own peers.
+  [[nodiscard]] Operation* find(std::uint64_t id) const;
   void complete(Operation& operation);
   /// Opens and completes a send or receive that came with its `failure`.
   void refuse(Operation& operation);
@@ -51,7 +56,7 @@ class Ledger {
     if (gaps_ != nullptr) gaps_->note_cancel(first);
   }
   void note_session(Rank peer, bool is_live, bool is_loss) {
-    if (gaps_ != nullptr) gaps_->note_session(peer, is_live, is_loss, opened_);
+    if (gaps_ != nullptr) gaps_->note_session(peer, is_live, is_loss, last_order());
   }
   /// Reports the failure now. The operation stays open, as one of the library's own.
   void complete_early(Operation& operation, CauseRef failure);
@@ -84,21 +89,23 @@ class Ledger {
   void complete_drains();
   [[nodiscard]] bool has_due_drains() const;
   /// A drain may be waiting for a step that runs on a worker, which closing must not wait for.
-  [[nodiscard]] bool has_only_drains() const { return open_count_ == drains_.size(); }
+  [[nodiscard]] bool has_only_drains() const { return open_count() == drains_.size(); }
   /// Queues a callback that belongs to no operation, in order with those that do.
-  void add_job(Function<void()> function) { ready_.push(Job::from(std::move(function))); }
+  void add_job(Function<void()> function) { turn_->ready.push(Job::from(std::move(function))); }
   /// The same for one that is to run on the engine's thread.
   void add_job_at_once(Function<void()> function) {
-    ready_.push(at_once_.emplace_back(Job::from(std::move(function))));
+    turn_->ready.push(turn_->at_once.emplace_back(Job::from(std::move(function))));
   }
   /// The same for a log line, which is dropped if the workers are too far behind. `write` is told
   /// how many were dropped just before it.
   void add_log_job(Function<void(std::uint64_t dropped)> write);
   /// Gives `now` as their `ready_at` to the completions that have none yet.
   void stamp(Time now);
-  [[nodiscard]] Time last_ready_at() const { return last_ready_at_; }
-  /// Null unless the node is being traced.
-  [[nodiscard]] TransferObserver* observer() const { return observer_; }
+  [[nodiscard]] Time last_ready_at() const { return turn_->last_ready_at; }
+  /// Null unless the node is being traced. Its calls need the shards' guard.
+  [[nodiscard]] TransferObserver* observer() const {
+    return observer_.load(std::memory_order_relaxed);
+  }
   void set_observer(TransferObserver* observer) { observer_ = observer; }
   std::vector<std::shared_ptr<const OtherWaits>>& other_waits() { return other_waits_; }
   void deliver(EngineHost& host);
@@ -106,19 +113,22 @@ class Ledger {
   /// unqueued.
   bool abandon_delivery(EngineHost& host);
 
-  /// The application's sends and receives, oldest first.
-  [[nodiscard]] const AgeList& pending() const { return pending_; }
+  void lend_shards();
+  void recall_shards();
+
+  // These are about the application's sends and receives.
+  [[nodiscard]] std::vector<const Operation*> oldest_pending(std::size_t most) const;
+  [[nodiscard]] std::vector<const Operation*> newest_pending(std::size_t most) const;
+  [[nodiscard]] bool is_any_pending(absl::FunctionRef<bool(const Operation&)> is_wanted) const;
   /// The oldest of those that this has not returned yet, if it was posted by `time`. Otherwise
   /// null.
   const Operation* take_next_posted_by(Time time);
   /// The oldest send, receive or handler on the channel that this has not returned yet, or null.
   Operation* take_next_on(ChannelId channel);
-  [[nodiscard]] bool has_untaken_on(ChannelId channel) {
-    return !use_channel(channel).operations.empty();
-  }
+  [[nodiscard]] bool has_untaken_on(ChannelId channel);
   /// The `order` of the newest operation.
-  [[nodiscard]] std::uint64_t last_order() const { return opened_; }
-  [[nodiscard]] std::uint64_t open_count() const { return open_count_; }
+  [[nodiscard]] std::uint64_t last_order() const { return turn_->opened; }
+  [[nodiscard]] std::uint64_t open_count() const;
   [[nodiscard]] std::vector<ChannelId> channels_to_revoke_on_close() const;
 
  private:
@@ -126,14 +136,45 @@ class Ledger {
     List<Operation, &Operation::by_channel> operations;
   };
 
-  OnChannel& use_channel(ChannelId channel) {
-    if (last_used_->key.channel != channel) switch_to(channel);
-    return *last_used_;
+  /// The open operations of one slice's peers. If there are shards, the last page has all others.
+  struct alignas(64) Page {
+    OnChannel& use_channel(ChannelId channel) {
+      if (last_used->key.channel != channel) switch_to(channel);
+      return *last_used;
+    }
+    void switch_to(ChannelId channel);
+
+    AgeList pending;
+    AgeList::iterator not_taken = pending.end();  ///< For `take_next_posted_by`.
+    std::uint64_t open_count = 0;
+    OnChannel* last_used = nullptr;  ///< The only one that may be empty.
+    Table<OnChannel> by_channel;
+
+    Page() { last_used = &by_channel.find_or_add({}); }
+  };
+
+  /// Completions on their way to the ready queue.
+  struct Turn {
+    /// Shards count on from the node's. Operations of different shards are never compared.
+    std::uint64_t opened = 0;
+    Batch ready;
+    std::vector<Job*> at_once;  ///< Those in `ready` that run on the engine's thread, in order.
+    Batch inner;  ///< They only post, which does not enter the engine before its next turn.
+    std::vector<Operation*> unstamped;
+    Time last_ready_at{};
+    bool is_calling_back = false;  ///< With the shards' lock for that.
+    bool is_in_a_job_at_once = false;
+  };
+
+  [[nodiscard]] std::span<Page> pages() const { return {pages_.get(), page_count_}; }
+  [[nodiscard]] bool is_on_the_common_page(const Operation& operation) const {
+    return operation.page == page_count_ - 1;
   }
-  void switch_to(ChannelId channel);
+  /// Its page has no operation left that the first drain waits for.
+  void note_page_drained();
   void close(Operation& operation);
   void queue(Operation& operation);
-  void run_jobs_at_once(EngineHost& host);
+  static void run_jobs_at_once(Turn& turn, EngineHost& host);
   /// Of the pending drains.
   [[nodiscard]] std::size_t drains_before(std::uint64_t order) const;
   void note_unheard(const Operation& transfer, const Cause& cause);
@@ -143,33 +184,28 @@ class Ledger {
   [[nodiscard]] Function<void()> keep_failure_of(const Operation& operation) const;
   CauseRef& error_of_drain_after(std::uint64_t order, bool is_in_a_view = false);
 
-  AgeList pending_;
-  AgeList::iterator not_taken_ = pending_.end();  ///< For `take_next_posted_by`.
+  Shards& shards_;
+  const std::size_t page_count_ = shards_.slices() + (shards_.count() > 0 ? 1 : 0);
+  const std::unique_ptr<Page[]> pages_ = std::make_unique<Page[]>(page_count_);
+  PerShard<Turn> turn_{shards_};
+  std::size_t undrained_pages_ = 0;  ///< While the shards are lent.
   List<Hold, &Hold::by_age> holds_;
   List<Hold, &Hold::by_age> holds_with_buffers_;
   List<Hold, &Hold::by_age> holds_beside_drains_;
   std::deque<Operation*> drains_;  ///< Oldest first.
   CauseRef holds_end_;
-  Table<OnChannel> by_channel_;
-  OnChannel* last_used_ = &by_channel_.find_or_add({});    ///< The only one that may be empty.
+
   std::map<ChannelId, std::uint32_t> to_revoke_on_close_;  ///< With a count of operations.
   const std::shared_ptr<UnheardFailures> unheard_ = std::make_shared<UnheardFailures>();
   std::uint64_t drains_completed_ = 0;
   bool is_reporting_ = true;
-  bool is_in_a_job_at_once_ = false;
-  std::uint64_t opened_ = 0;
-  std::uint64_t open_count_ = 0;
+
   CauseRef unreported_;  ///< For the next drain to be posted.
   CauseRef unreported_in_view_;
   std::uint64_t present_view_ = 0;
   std::shared_ptr<void> log_jobs_ = std::make_shared<char>();  ///< Each holds a reference.
   std::uint64_t dropped_log_jobs_ = 0;
-  Batch ready_;
-  std::vector<Job*> at_once_;  ///< Those in `ready_` that run on the engine's thread, in order.
-  Batch inner_;  ///< They only post, which does not enter the engine before its next turn.
-  std::vector<Operation*> unstamped_;
-  Time last_ready_at_{};
-  TransferObserver* observer_ = nullptr;
+  std::atomic<TransferObserver*> observer_{nullptr};
   GapObserver* gaps_ = nullptr;
   std::vector<std::shared_ptr<const OtherWaits>> other_waits_;
 };

@@ -25,7 +25,7 @@ struct alignas(64) Stock {
 };
 
 struct alignas(64) Slot {
-  std::atomic<const Ledger*> claimant{nullptr};
+  std::atomic<const void*> claimant{nullptr};
   std::atomic<std::uint32_t> next_free{0};
   std::uint32_t uses = 0;
   alignas(Operation) std::array<std::byte, sizeof(Operation)> memory;
@@ -151,9 +151,13 @@ KeptSlot::KeptSlot(Operation& finished) {
 
 KeptSlot::~KeptSlot() { free_slot(std::exchange(kept_slot, no_slot)); }
 
-Operation* Operation::find(std::uint64_t id, const Ledger& ledger) {
-  Slot* const slot = slot_of(id);
-  if (slot == nullptr || slot->claimant.load(std::memory_order_relaxed) != &ledger) return nullptr;
+const void* Operation::claimant_of(std::uint64_t id) {
+  const Slot* const slot = slot_of(id);
+  return slot == nullptr ? nullptr : slot->claimant.load(std::memory_order_relaxed);
+}
+
+Operation* Operation::find(std::uint64_t id) {
+  Slot* const slot = &slot_at(index_of(id));
   auto* const operation = std::launder(reinterpret_cast<Operation*>(slot->memory.data()));
   return operation->id == id ? operation : nullptr;
 }
@@ -167,7 +171,7 @@ void Operation::prefetch_slot(const Operation& operation) {
       reinterpret_cast<const std::byte*>(&operation) - offsetof(Slot, memory)));
 }
 
-void Operation::set_claimant(const Ledger* claimant) const {
+void Operation::set_claimant(const void* claimant) const {
   slot_at(index_of(id)).claimant.store(claimant, std::memory_order_relaxed);
 }
 

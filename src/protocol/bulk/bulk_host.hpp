@@ -34,6 +34,11 @@ class BulkHost {
   virtual void wake(LoopIndex loop) = 0;
   /// Runs `notice` on the control loop, later, in the order of these calls.
   virtual void tell_engine(Function<void(BulkClient&)> notice) = 0;
+  /// The same for one that gives an operation back. It may run in its peer's shard, and later ones
+  /// may pass it.
+  virtual void give_back(const Operation& /*operation*/, Function<void(BulkClient&)> notice) {
+    tell_engine(std::move(notice));
+  }
   virtual Time clock() = 0;
   /// Whether the movers have lately had to share their cores with busy workers.
   virtual bool is_crowded(Time /*now*/) { return false; }

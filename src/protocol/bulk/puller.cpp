@@ -107,7 +107,7 @@ void Puller::settle(Pull& pull) {
     source.missing_bytes -= pull.missing_bytes;
     Operation* const operation = pull.operation;
     if (has_failed) rounds_.refund(source.rank, pull.priority, operation->size, pull.missing_bytes);
-    host_.tell_engine([operation, bad_buffer = pull.bad_buffer](BulkClient& engine) {
+    host_.give_back(*operation, [operation, bad_buffer = pull.bad_buffer](BulkClient& engine) {
       operation->bad_buffer = bad_buffer;
       engine.handle_released(*operation);
     });

@@ -129,7 +129,8 @@ void Supplier::release_if_done(Transfer& transfer) {
   Operation* const operation = transfer.operation;
   if (transfer.ending && transfer.users == 0) {
     exposed_.erase(exposure);
-    host_.tell_engine([operation](BulkClient& engine) { engine.handle_released(*operation); });
+    host_.give_back(*operation,
+                    [operation](BulkClient& engine) { engine.handle_released(*operation); });
   } else if (exposure.owes_pieces || (transfer.ending && operation->is_bundle)) {
     const Bundle::Mask withdrawn = transfer.ending ? ~Bundle::Mask{0} : exposure.withdrawn_pieces;
     const Bundle::Mask held = pages_.held_members_of(transfer);

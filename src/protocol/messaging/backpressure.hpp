@@ -37,6 +37,8 @@ class Backpressure {
   /// Lets one refused peer stream again, if there is room for it.
   void resume_a_sender(bool is_tick);
 
+  /// Whether no sender is held up.
+  [[nodiscard]] bool is_idle() const { return probers_ == 0 && awaiting_resume_.empty(); }
   /// Whether any sender, or this one, waits to be asked.
   [[nodiscard]] bool has_probers() const { return probers_ > 0; }
   [[nodiscard]] bool is_probing(Rank rank) const {

@@ -7,6 +7,7 @@
 namespace landfall::protocol {
 
 BundlePlace Bundler::offer(Peer& peer, Operation& send) {
+  if (context_.shards.is_split()) return {};
   load_.note_message(send.size, context_.wall_time());
   if (open_ != nullptr ? !could_join(send, open_->whole)
                        : !is_wanted_by(peer) || !begins_a_run(peer, send)) {

@@ -37,7 +37,8 @@ struct Context : NodeContext {
   SessionLayer& sessions;
 
   [[nodiscard]] bool has_cores_for_bundles() const {
-    return config.movers >= config.bundles.fewest_movers && !host.are_movers_crowded();
+    return !shards.are_wanted() && config.movers >= config.bundles.fewest_movers &&
+           !host.are_movers_crowded();
   }
 };
 

@@ -36,7 +36,7 @@ std::span<std::byte> Copies::prepare(Operation& receive, std::uint64_t offset, s
     return (receive.eager || host_.is_resident(memory)) &&
            memory::touch_pages(memory, memory::Access::write);
   });
-  return is_ready && watch_.is_calm() ? place : std::span<std::byte>();
+  return is_ready && watch().is_calm() ? place : std::span<std::byte>();
 }
 
 bool Copies::touch(Operation& operation) {

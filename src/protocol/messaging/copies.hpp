@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/base/copy_watch.hpp"
+#include "protocol/base/shards.hpp"
 #include "protocol/peer.hpp"
 
 namespace landfall::protocol {
@@ -11,7 +12,9 @@ namespace landfall::protocol {
 /// instead, by way of the operation's `storage`. Such an operation is `in_copy` until its release.
 class Copies {
  public:
-  Copies(EngineHost& host, CopyWatch& watch) : host_(host), watch_(watch) {}
+  /// `watch` is the node's.
+  Copies(EngineHost& host, CopyWatch& watch, Shards& shards)
+      : host_(host), watch_(watch), shards_(shards) {}
 
   /// Calls `lay_out`, which copies an eager message and fails if its buffer is bad. False then, or
   /// if a copier has the send and it must be written after its release.
@@ -21,8 +24,8 @@ class Copies {
     };
     if (send.storage || send.size == 0) {
       add();
-    } else if (watch_.is_calm()) {
-      watch_.copy(send, add);
+    } else if (watch().is_calm()) {
+      watch().copy(send, add);
     } else {
       copy_aside(peer, send, {});
     }
@@ -35,12 +38,12 @@ class Copies {
                        wire::FrameWriter& writer);
 
   /// The records of a stream go past the caches, since so many would not stay there anyway.
-  void set_streaming(bool is_streaming) { is_streaming_ = is_streaming; }
+  void set_streaming(bool is_streaming) { *is_streaming_ = is_streaming; }
   /// `payload` may be the receive's own `storage`. False if a copier has it.
   bool scatter(Peer& peer, Operation& receive, std::span<const std::byte> payload) {
-    if (watch_.is_calm()) {
-      const bool streams = is_streaming_ && payload.size() >= least_streamed_bytes;
-      watch_.copy(receive, [&] { fill(receive, payload, streams); });
+    if (watch().is_calm()) {
+      const bool streams = *is_streaming_ && payload.size() >= least_streamed_bytes;
+      watch().copy(receive, [&] { fill(receive, payload, streams); });
       receive.storage.reset();
     } else {
       copy_aside(peer, receive, payload);
@@ -53,7 +56,7 @@ class Copies {
   bool try_in_place(Operation& operation, const auto& copy) {
     if (operation.storage) return copy();
     bool is_done = false;
-    if (watch_.is_calm()) watch_.copy(operation, [&] { is_done = copy(); });
+    if (watch().is_calm()) watch().copy(operation, [&] { is_done = copy(); });
     return is_done;
   }
   /// Copies part of a head. False if the buffer is bad, or unless the message is eager, would have
@@ -88,11 +91,13 @@ class Copies {
     if (!(streams ? stream_into(receive, payload) : copy_into(receive, payload)))
       receive.bad_buffer = BadBuffer::receivers;
   }
+  CopyWatch& watch() { return shards_.are_lent() ? shards_.copy_watch(shards_.current()) : watch_; }
   void copy_aside(Peer& peer, Operation& operation, std::span<const std::byte> payload);
 
   EngineHost& host_;
   CopyWatch& watch_;
-  bool is_streaming_ = false;
+  Shards& shards_;
+  PerShard<bool> is_streaming_{shards_, false};
 };
 
 }  // namespace landfall::protocol

@@ -24,6 +24,13 @@ Operation* failed_in(SourceBucket& bucket) {
 
 }  // namespace
 
+void Deliveries::recall_shards() {
+  turn_.for_each([&own = turn_.of_node()](Turn& turn) {
+    own.to_settle.splice(own.to_settle.end(), turn.to_settle);
+    own.held_back.splice(own.held_back.end(), turn.held_back);
+  });
+}
+
 void Deliveries::enrol(Operation& receive) {
   Inflow& from = context_.peer(receive.peer()).in;
   from.receives.push_back(receive);
@@ -31,8 +38,10 @@ void Deliveries::enrol(Operation& receive) {
 }
 
 void Deliveries::match(Operation& receive, const Envelope& envelope) {
-  if (TransferObserver* const observer = context_.ledger.observer())
+  if (TransferObserver* const observer = context_.ledger.observer()) {
+    const Shards::Guard guard(context_.shards);
     observer->note_match(receive, context_.wall_time());
+  }
   receive.sources = envelope.key.peer;
   receive.size = envelope.size;
   receive.header = envelope.header;
@@ -69,13 +78,13 @@ void Deliveries::fill(Operation& receive, std::span<const std::byte> eager_paylo
 void Deliveries::fill_after_post(Operation& receive, std::unique_ptr<std::byte[]> eager_payload) {
   if ((!eager_payload && !receive.head && !receive.place) || !receive.fits())
     return fill(receive, {});
-  assert(unfilled_ == nullptr);
+  assert(turn_->unfilled == nullptr);
   receive.storage = std::move(eager_payload);
-  unfilled_ = &receive;
+  turn_->unfilled = &receive;
 }
 
 void Deliveries::finish_post() {
-  Operation* const receive = std::exchange(unfilled_, nullptr);
+  Operation* const receive = std::exchange(turn_->unfilled, nullptr);
   if (receive != nullptr)
     fill(*receive, {receive->storage.get(), receive->head || receive->place ? 0 : receive->size});
 }
@@ -134,7 +143,7 @@ void Deliveries::handle_filled(Operation& receive) {
 void Deliveries::decide(Operation& receive) {
   receive.stage = Stage::decided;
   // Whatever a turn had time to take in, it has time to complete.
-  ++settles_left_;
+  ++turn_->settles_left;
   advance(*receive.bucket);
 }
 
@@ -153,35 +162,37 @@ void Deliveries::advance(SourceBucket& bucket) {
     } else if (!bucket.due.is_linked()) {
       Inflow& from = context_.peer(bucket.key.peer).in;
       from.due.push_back(bucket);
-      if (!from.awaits_settling.is_linked()) to_settle_.push_back(from);
+      if (!from.awaits_settling.is_linked()) turn_->to_settle.push_back(from);
     }
     return false;
   });
 }
 
 void Deliveries::settle() {
-  if (!to_settle_.empty()) {
+  Turn& turn = *turn_;
+  if (!turn.to_settle.empty()) {
     const auto [ready_at, now] = context_.host.clocks();
     const bool has_a_lease = context_.presence.has_a_lease(now);
-    while (!to_settle_.empty() && settles_left_ > 0) {
-      Inflow& from = to_settle_.front();
+    while (!turn.to_settle.empty() && turn.settles_left > 0) {
+      Inflow& from = turn.to_settle.front();
       const bool may_succeed =
           from.due.empty() ||
           (revocations_.are_caught_up() && (has_a_lease || from.rank == context_.config.rank));
       const std::uint64_t stop_at =
-          settles_left_ - std::min<std::uint64_t>(settles_left_, Backlog::steps_in_a_row);
-      while (may_succeed && !from.due.empty() && settles_left_ > stop_at) settle(from.due.front());
-      to_settle_.pop_front();
-      if (!from.due.empty()) (may_succeed ? to_settle_ : held_back_).push_back(from);
+          turn.settles_left - std::min<std::uint64_t>(turn.settles_left, Backlog::steps_in_a_row);
+      while (may_succeed && !from.due.empty() && turn.settles_left > stop_at)
+        settle(from.due.front());
+      turn.to_settle.pop_front();
+      if (!from.due.empty()) (may_succeed ? turn.to_settle : turn.held_back).push_back(from);
     }
     context_.ledger.stamp(ready_at);
   }
-  settles_left_ = 0;
+  turn.settles_left = 0;
 }
 
 void Deliveries::settle(SourceBucket& bucket) {
   bucket.due.unlink();
-  --settles_left_;
+  --turn_->settles_left;
   // Then a task is on its way to fail these receives.
   if (!context_.peer(bucket.key.peer).is_live() || failures_.obstacle_on(bucket.key.channel)) {
     return;
@@ -196,7 +207,10 @@ void Deliveries::complete(Operation& receive) {
   assert(peer.in.pending > 0);
   --peer.in.pending;
   fetches_.drop_head(receive);
-  if (receive.awaits_buffer) budget_.refund(peer.in, receive.early_charge);
+  if (receive.awaits_buffer) {
+    const Shards::Guard guard(context_.shards);
+    budget_.refund(peer.in, receive.early_charge);
+  }
   if (receive.owes_confirm && peer.is_live() && !peer.leave_sent) {
     context_.sessions.send(peer, {.type = wire::FrameType::confirm,
                                   .code = receive.failure ? receive.failure->code : ErrorCode::ok,

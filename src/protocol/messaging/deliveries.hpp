@@ -47,14 +47,24 @@ class Deliveries {
   /// process whose `Lease` has run out first hears the job again.
   void settle();
   /// Gives `settle` time for this turn's share of its backlog.
-  void take_turn() { settles_left_ += backlog_.steps_per_turn(); }
+  void take_turn() { turn_->settles_left += backlog_.steps_per_turn(); }
   /// Has `settle` look again at the receives that it has held back.
-  void retry_held_back() { to_settle_.splice(to_settle_.end(), held_back_); }
-  [[nodiscard]] bool has_receives_to_settle() const { return !to_settle_.empty(); }
+  void retry_held_back() { turn_->to_settle.splice(turn_->to_settle.end(), turn_->held_back); }
+  /// No receive that has yet to succeed does so before that.
+  void hold_back_all() { turn_->held_back.splice(turn_->held_back.end(), turn_->to_settle); }
+  void recall_shards();
+  [[nodiscard]] bool has_receives_to_settle() const { return !turn_->to_settle.empty(); }
 
   Fetches& fetches() { return fetches_; }
 
  private:
+  struct Turn {
+    List<Inflow, &Inflow::awaits_settling> to_settle;
+    List<Inflow, &Inflow::awaits_settling> held_back;
+    std::uint64_t settles_left = 0;
+    Operation* unfilled = nullptr;
+  };
+
   void settle(SourceBucket& bucket);
   void decide(Operation& receive);
   void advance(SourceBucket& bucket);
@@ -68,10 +78,7 @@ class Deliveries {
   Matcher& matcher_;
   Backlog& backlog_;
   Fetches fetches_{context_, budget_, *this};
-  List<Inflow, &Inflow::awaits_settling> to_settle_;
-  List<Inflow, &Inflow::awaits_settling> held_back_;
-  std::uint64_t settles_left_ = 0;
-  Operation* unfilled_ = nullptr;
+  PerShard<Turn> turn_{context_.shards};
 };
 
 }  // namespace landfall::protocol

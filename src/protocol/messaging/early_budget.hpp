@@ -49,6 +49,10 @@ class EarlyBudget {
     used_bytes_ -= bytes;
   }
 
+  /// The allocator keeps what each thread has used for that thread. So shards may hold only a
+  /// little, or the process would
+  /// need the whole budget once for each of them.
+  [[nodiscard]] bool suits_shards() const { return used_bytes_ <= limit_bytes_ / 16; }
   [[nodiscard]] std::uint64_t used_bytes() const { return used_bytes_; }
   [[nodiscard]] std::uint64_t peak_bytes() const { return peak_bytes_; }
 

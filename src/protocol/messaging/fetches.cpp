@@ -23,6 +23,7 @@ bool is_pushing_to_a_receive(const Inflow& from) {
 /// A sender with a stream of blocks has no round trip to save, and neither has one whose heads wait
 /// for their receives.
 Invitation Fetches::invitation_for(const Peer& peer) {
+  const Shards::Guard guard(context_.shards);
   Invitation invitation;
   if (peer.in.pulls <= (is_pushing_to_a_receive(peer.in) ? 1U : 0U) && peer.in.early_pushes == 0)
     invitation = invitations_.invitation_for(peer.rank(), context_.wall_time());
@@ -32,14 +33,18 @@ Invitation Fetches::invitation_for(const Peer& peer) {
 
 void Fetches::note_eager(Peer& peer, std::uint64_t size) {
   if (size < Invitations::least_block_bytes || peer.in.pulls > 0) return;
+  const Shards::Guard guard(context_.shards);
   note_busy(peer);
   invitations_.note_idle(peer.rank(), context_.wall_time());
 }
 
 void Fetches::note_busy(const Peer& peer) {
   if (context_.is_self(peer)) return;
+  const Shards::Guard guard(context_.shards);
   const auto evicted = invitations_.note_busy(peer.rank(), context_.wall_time());
-  if (evicted && context_.peer(*evicted).in.invitation != Invitation{})
+  // One in another shard hears of it with its next acknowledgement.
+  if (evicted && context_.shards.may_touch(*evicted) &&
+      context_.peer(*evicted).in.invitation != Invitation{})
     context_.sessions.acknowledge(context_.peer(*evicted));
 }
 
@@ -130,6 +135,7 @@ bool Fetches::land_or_hold(Operation& receive, std::span<const std::byte> bytes)
   // An eager one is held as a record would be, since its sender does not expect a pull.
   if (!receive.eager) {
     Inflow& from = context_.peer(receive.peer()).in;
+    const Shards::Guard guard(context_.shards);
     if (!budget_.admits(from, head.size)) return false;
     budget_.charge(from, head.charge = head.size);
   }
@@ -139,8 +145,10 @@ bool Fetches::land_or_hold(Operation& receive, std::span<const std::byte> bytes)
 }
 
 void Fetches::drop_head(Operation& receive) {
-  if (const auto head = std::move(receive.head))
-    budget_.refund(context_.peer(receive.peer()).in, head->charge);
+  const auto head = std::move(receive.head);
+  if (!head || head->charge == 0) return;
+  const Shards::Guard guard(context_.shards);
+  budget_.refund(context_.peer(receive.peer()).in, head->charge);
 }
 
 void Fetches::start_hauls() {
@@ -190,8 +198,9 @@ void Fetches::abort(Operation& receive) {
 
 void Fetches::end(Operation& receive) {
   if (receive.head) receive.head->open.unlink();
-  if (!receive.eager && --context_.peer(receive.peer()).in.pulls == 0)
-    invitations_.note_idle(receive.peer(), context_.wall_time());
+  if (receive.eager || --context_.peer(receive.peer()).in.pulls > 0) return;
+  const Shards::Guard guard(context_.shards);
+  invitations_.note_idle(receive.peer(), context_.wall_time());
 }
 
 }  // namespace landfall::protocol

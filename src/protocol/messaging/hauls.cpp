@@ -32,6 +32,7 @@ Bundling Hauls::wish() const {
 }
 
 bool Hauls::add(Operation& receive) {
+  if (context_.shards.are_wanted()) return false;
   const bool is_fit = Bundle::could_hold(receive) && context_.copies.touch(receive);
   if (!is_fit) {
     note_pull(1);

@@ -18,8 +18,10 @@ class Hauls {
 
   explicit Hauls(const Context& context) : context_(context), load_(context.config.bundles) {}
 
-  void note_message(std::uint64_t size) { load_.note_message(size, context_.wall_time()); }
-  [[nodiscard]] bool empty() const { return hauls_.empty(); }
+  void note_message(std::uint64_t size) {
+    if (!context_.shards.is_split()) load_.note_message(size, context_.wall_time());
+  }
+  [[nodiscard]] bool empty() const { return hauls_.empty() && waiting_.empty(); }
   /// What senders are told.
   [[nodiscard]] Bundling wish() const;
 

@@ -29,7 +29,7 @@ Inbox::Inbox(const Context& context, Failures& failures, const Revocations& revo
       posts_(posts),
       backlog_(backlog),
       budget_(context.config.early_budget_bytes),
-      matcher_(context.peers, context.config.rank),
+      matcher_(context.peers, context.config.rank, context.shards),
       backpressure_(context.size(), context.sessions, matcher_, budget_, backlog),
       deliveries_(context, failures, revocations, standing, budget_, matcher_, backlog) {}
 
@@ -56,6 +56,7 @@ void Inbox::post(Operation& receive) {
   matcher_.erase_if_unused(queue);
   receive.bucket = found->bucket;
   deliveries_.match(receive, found->envelope);
+  const Shards::Guard guard(context_.shards);
   const auto taken = take_out(*found);
   receive.head = std::move(taken->head);
   if (receive.awaits_buffer) return hold(receive, taken->envelope, std::move(taken->payload));
@@ -210,30 +211,43 @@ void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::b
     return deliveries_.fill(receive, payload);
   }
 
+  std::unique_ptr<std::byte[]> copy = copy_of(payload);
+  const Shards::Guard guard(context_.shards);
+  if (!budget_.suits_shards()) context_.shards.call_node();
   // A longer message's head never costs a refusal: its bytes can be pulled.
   if (!envelope.eager && !budget_.admits(peer.in, EarlyBudget::charge_for(envelope)))
     envelope.head_bytes = 0;
   const std::uint64_t charge = EarlyBudget::charge_for(envelope);
   if (queue != nullptr) {
-    if (!budget_.admits(peer.in, charge)) return backpressure_.refuse(peer, charge);
+    if (!budget_.admits(peer.in, charge)) return refuse(peer, charge);
     Operation& receive = queue->posted.front();
     matcher_.remove(receive);
     if (!receive.names_one_peer()) ask_again_for(receive);
     deliveries_.match(receive, envelope);
     receive.head = open_head(peer, envelope, true);
-    hold(receive, envelope, copy_of(payload));
+    hold(receive, envelope, std::move(copy));
   } else if (standing_.room_for(envelope) > 0) {
-    standing_.take(envelope, copy_of(payload), open_head(peer, envelope, true));
+    standing_.take(envelope, std::move(copy), open_head(peer, envelope, true));
   } else if (budget_.admits(peer.in, charge)) {
     budget_.charge(peer.in, charge);
     matcher_.add(std::make_unique<Arrival>(Arrival{.envelope = envelope,
-                                                   .payload = copy_of(payload),
+                                                   .payload = std::move(copy),
                                                    .head = open_head(peer, envelope, true),
                                                    .posts_ahead = posts_.seen}));
     peer.in.early_pushes += envelope.is_pushed;
   } else {
-    backpressure_.refuse(peer, charge);
+    refuse(peer, charge);
   }
+}
+
+void Inbox::refuse(Peer& peer, std::uint64_t charge) {
+  backpressure_.refuse(peer, charge);
+  context_.shards.call_node();
+}
+
+bool Inbox::could_use_a_receive() const {
+  const Shards::Guard guard(context_.shards);
+  return budget_.used_bytes() > 0 || backpressure_.has_probers();
 }
 
 std::unique_ptr<Head> Inbox::open_head(Peer& peer, const Envelope& envelope, bool is_held) {
@@ -247,6 +261,7 @@ std::unique_ptr<Head> Inbox::open_head(Peer& peer, const Envelope& envelope, boo
 }
 
 std::unique_ptr<Arrival> Inbox::take_out(Arrival& arrival) {
+  const Shards::Guard guard(context_.shards);
   const Envelope& envelope = arrival.envelope;
   Inflow& from = context_.peer(envelope.key.peer).in;
   budget_.refund(from, EarlyBudget::charge_for(envelope));

@@ -33,9 +33,7 @@ class Inbox {
   std::unique_ptr<Arrival> take_out(Arrival& arrival);
 
   /// False while a new receive could do nothing but wait, so posting one need not wake the loop.
-  [[nodiscard]] bool could_use_a_receive() const {
-    return budget_.used_bytes() > 0 || backpressure_.has_probers();
-  }
+  [[nodiscard]] bool could_use_a_receive() const;
 
   EarlyBudget& budget() { return budget_; }
   Matcher& matcher() { return matcher_; }
@@ -57,6 +55,7 @@ class Inbox {
   /// Cancels it and those behind it in its queue, up to `last_order`.
   void cancel_from(Operation& receive, std::uint64_t last_order);
   void handle_message(Peer& peer, Envelope envelope, std::span<const std::byte> payload);
+  void refuse(Peer& peer, std::uint64_t charge);
   /// Null unless the envelope has a head. One that `is_held` gets memory of its own.
   std::unique_ptr<Head> open_head(Peer& peer, const Envelope& envelope, bool is_held);
   void handle_cancel(Peer& peer, const wire::Frame& frame);

@@ -60,9 +60,9 @@ void Lookahead::find_chain(Sighting& message) const {
   const Operation& operation = *message.operation;
   const Key key{operation.tag, operation.channel, operation.peer()};
   if (operation.kind == Operation::Kind::send) {
-    message.sends = sends_.prefetch_chain(key);
+    message.sends = sends_.of(key.peer).prefetch_chain(key);
   } else {
-    message.receives = receives_.prefetch_chain(key);
+    message.receives = receives_.of(key.peer).prefetch_chain(key);
   }
 }
 
@@ -81,7 +81,7 @@ void Lookahead::Frames::step() {
     const auto frame = wire::load<wire::Frame>(bytes_);
     if (frame.type == eager || frame.type == announce || frame.type == bundled) {
       message.key = {frame.tag, frame.channel, peer_};
-      message.receives = lookahead_.receives_.prefetch_chain(message.key);
+      message.receives = lookahead_.receives_.of(peer_).prefetch_chain(message.key);
     } else if (frame.type == confirm) {
       Operation::prefetch_slot(message.confirmed_id = frame.id);
     }

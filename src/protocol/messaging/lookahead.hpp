@@ -45,7 +45,8 @@ class Lookahead {
   };
 
  public:
-  Lookahead(const Ledger& ledger, Table<SourceBucket>& receives, Table<SendQueue>& sends)
+  Lookahead(const Ledger& ledger, PerSlice<Table<SourceBucket>>& receives,
+            PerSlice<Table<SendQueue>>& sends)
       : ledger_(ledger), receives_(receives), sends_(sends) {}
 
   /// Null for any other job. Comparing the types themselves would compare their names.
@@ -93,8 +94,8 @@ class Lookahead {
   void find_chain(Sighting& message) const;
 
   const Ledger& ledger_;
-  Table<SourceBucket>& receives_;
-  Table<SendQueue>& sends_;
+  PerSlice<Table<SourceBucket>>& receives_;
+  PerSlice<Table<SendQueue>>& sends_;
 };
 
 }  // namespace landfall::protocol

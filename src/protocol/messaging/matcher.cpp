@@ -27,7 +27,8 @@ void Matcher::erase_if_unused(ReceiveQueue& queue) {
   if (queue.has_receives()) return;
   if (queue.kind == Kind::one_source) {
     auto& bucket = static_cast<SourceBucket&>(queue);
-    if (bucket.early.empty() && bucket.matched.empty() && !bucket.failing) by_source_.erase(bucket);
+    if (bucket.early.empty() && bucket.matched.empty() && !bucket.failing)
+      by_source_.of(bucket.key.peer).erase(bucket);
   } else if (queue.kind == Kind::any_source) {
     auto& bucket = static_cast<TagBucket&>(queue);
     if (bucket.early.empty() && bucket.sets.empty()) by_tag_.erase(bucket);
@@ -59,10 +60,14 @@ void Matcher::add(Operation& receive, ReceiveQueue& queue) {
   receive.sequence = is_first ? 0 : queue.posted.back().sequence + 1;
   receive.posted_in = &queue;
   queue.posted.push_back(receive);
-  if (is_landmark(receive)) landmarks_.emplace(Place{&queue, receive.order}, &receive);
+  if (is_landmark(receive)) {
+    const Shards::Guard guard(shards_);
+    landmarks_.emplace(Place{&queue, receive.order}, &receive);
+  }
   if (SourceSet* const set = set_of(queue)) {
     set->receives.push_back(receive);
     ++wildcards_;
+    ++wildcards_like(receive.tag, receive.channel);
     if (is_first) note_new_front(queue);
     note_new_back(queue);
   } else {
@@ -73,11 +78,15 @@ void Matcher::add(Operation& receive, ReceiveQueue& queue) {
 void Matcher::remove(Operation& receive) {
   ReceiveQueue& queue = *std::exchange(receive.posted_in, nullptr);
   receive.by_tag.unlink();
-  if (is_landmark(receive)) landmarks_.erase({&queue, receive.order});
+  if (is_landmark(receive)) {
+    const Shards::Guard guard(shards_);
+    landmarks_.erase({&queue, receive.order});
+  }
   note_new_front(queue);
   if (queue.kind == Kind::one_source) return;
   receive.by_peer.unlink();
   --wildcards_;
+  --wildcards_like(receive.tag, receive.channel);
   erase_if_unused(queue);
 }
 
@@ -106,9 +115,10 @@ void Matcher::note_new_back(ReceiveQueue& queue) {
 }
 
 ReceiveQueue* Matcher::receives_for(const Key& key) {
-  ReceiveQueue* oldest = by_source_.find(key);
+  ReceiveQueue* oldest = find(key);
   if (oldest != nullptr && oldest->posted.empty()) oldest = nullptr;
-  TagBucket* const tag = wildcards_ == 0 ? nullptr : by_tag_.find(tag_of(key));
+  TagBucket* const tag =
+      wildcards_ == 0 || shards_.are_lent() ? nullptr : by_tag_.find(tag_of(key));
   if (tag == nullptr) return oldest;
   if (!tag->posted.empty() && !sets_.obstacle_to(sets_.any()).cause) oldest = older_of(oldest, tag);
   return older_of(oldest, first_set_with(key.peer, *tag));
@@ -154,8 +164,15 @@ Matcher::QueueName Matcher::name_of(const ReceiveQueue& queue) {
                           : static_cast<const SetBucket&>(queue).key.peer};
 }
 
+std::uint32_t& Matcher::wildcards_like(Tag tag, ChannelId channel) {
+  constexpr std::uint64_t odd = 0x9E3779B97F4A7C15;
+  return wildcards_by_hash_[((tag + channel * odd) * odd) >> 56];
+}
+
 bool Matcher::has_wildcards_on(const Key& tag) {
-  const TagBucket* const bucket = wildcards_ == 0 ? nullptr : by_tag_.find(tag);
+  if (wildcards_like(tag.tag, tag.channel) == 0) return false;
+  const Shards::Guard guard(shards_);
+  const TagBucket* const bucket = by_tag_.find(tag);
   return bucket != nullptr && (!bucket->posted.empty() || !bucket->sets.empty());
 }
 
@@ -172,7 +189,7 @@ const SetBucket* Matcher::next_set_by_newest(const Key& tag, std::uint64_t order
 Operation* Matcher::first_after(const Key& tag, QueueName queue, std::uint64_t order) {
   const Key key{tag.tag, tag.channel, queue.number};
   ReceiveQueue* found = nullptr;
-  if (queue.kind == Kind::one_source) found = by_source_.find(key);
+  if (queue.kind == Kind::one_source) found = find(key);
   if (queue.kind == Kind::any_source) found = by_tag_.find(key);
   if (queue.kind == Kind::set_of_sources) found = by_set_.find(key);
   return found == nullptr ? nullptr : first_after(*found, order);
@@ -216,7 +233,7 @@ bool Matcher::is_cancelled(const Operation& receive) {
 void Matcher::add(std::unique_ptr<Arrival> arrival) {
   Arrival& held = *arrival.release();  // Its lists own it.
   const Key& key = held.envelope.key;
-  held.bucket = &by_source_.find_or_add(key);
+  held.bucket = &find_or_add(key);
   held.tag = &by_tag_.find_or_add(tag_of(key));
   if (held.tag->early.empty()) tags_with_arrivals_.insert(tags_with_arrivals_.end(), *held.tag);
   if (held.bucket->early.empty()) line_up(held);
@@ -256,8 +273,9 @@ Arrival* Matcher::first_arrival_in(SourceBucket* bucket) const {
 
 Arrival* Matcher::arrival_for(ReceiveQueue& queue) {
   // An earlier receive in the queue would have taken it.
-  if (tags_with_arrivals_.empty() || !queue.posted.empty()) return nullptr;
+  if (!queue.posted.empty()) return nullptr;
   if (queue.kind == Kind::one_source) return first_arrival_in(&static_cast<SourceBucket&>(queue));
+  if (tags_with_arrivals_.empty()) return nullptr;
 
   TagBucket* const tag = queue.kind == Kind::any_source
                              ? &static_cast<TagBucket&>(queue)

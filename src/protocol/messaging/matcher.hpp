@@ -5,6 +5,7 @@
 #include <span>
 #include <tuple>
 #include <vector>
+#include "protocol/base/shards.hpp"
 
 #include "protocol/messaging/source_sets.hpp"
 
@@ -60,14 +61,15 @@ class Matcher {
     std::uint32_t number = 0;  ///< The source's rank, or the set's id.
   };
 
-  Matcher(std::span<Peer> peers, Rank self) : peers_(peers), sets_(peers, self) {}
+  Matcher(std::span<Peer> peers, Rank self, Shards& shards = Shards::none())
+      : shards_(shards), peers_(peers), sets_(peers, self) {}
 
   [[nodiscard]] std::size_t job_size() const { return peers_.size(); }
   SourceSets& sets() { return sets_; }
   [[nodiscard]] const SourceSets& sets() const { return sets_; }
-  Table<SourceBucket>& source_buckets() { return by_source_; }
-  SourceBucket* find(const Key& key) { return by_source_.find(key); }
-  SourceBucket& find_or_add(const Key& key) { return by_source_.find_or_add(key); }
+  PerSlice<Table<SourceBucket>>& source_buckets() { return by_source_; }
+  SourceBucket* find(const Key& key) { return by_source_.of(key.peer).find(key); }
+  SourceBucket& find_or_add(const Key& key) { return by_source_.of(key.peer).find_or_add(key); }
   void erase_if_unused(ReceiveQueue& queue);
 
   // Receives.
@@ -78,7 +80,9 @@ class Matcher {
   void add(Operation& receive, ReceiveQueue& queue);
   /// A receive from one peer keeps its bucket, in which it is about to line up.
   void remove(Operation& receive);
-  /// The queue whose first receive is the oldest that takes from `key.peer`, or null.
+  /// The queue whose first receive is the oldest that takes from `key.peer`, or null. A shard may
+  /// ask only
+  /// about a tag without wildcards.
   ReceiveQueue* receives_for(const Key& key);
   /// The queues on its tag that share a source with `receive`. Some may be empty.
   std::vector<ReceiveQueue*> queues_beside(const Operation& receive);
@@ -109,6 +113,7 @@ class Matcher {
   Arrival* first_arrival_from(const Key& tag);
 
  private:
+  std::uint32_t& wildcards_like(Tag tag, ChannelId channel);
   void line_up(Arrival& arrival);
   using Place = std::pair<const ReceiveQueue*, std::uint64_t>;  ///< With a receive's `order`.
 
@@ -118,15 +123,18 @@ class Matcher {
   void note_new_front(ReceiveQueue& queue);
   void note_new_back(ReceiveQueue& queue);
 
+  Shards& shards_;
   std::span<Peer> peers_;
   SourceSets sets_;
   SortedSet<TagBucket, &TagBucket::by_key> tags_with_arrivals_;
-  Table<SourceBucket> by_source_;
+  PerSlice<Table<SourceBucket>> by_source_{shards_};
   Table<TagBucket> by_tag_;
   Table<SetBucket> by_set_;
   /// One receive in about a thousand, so that a search of a deep queue walks only that far.
   std::map<Place, Operation*> landmarks_;
   std::uint64_t wildcards_ = 0;
+  /// By a hash of their tags, so that shards need no lock to rule them out.
+  std::array<std::uint32_t, 256> wildcards_by_hash_{};
   std::uint64_t arrivals_ = 0;
 };
 

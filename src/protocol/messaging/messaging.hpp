@@ -42,6 +42,12 @@ class Messaging final : public Failures {
   /// Makes turns shorter than usual, so that a small test spreads its work over many.
   void limit_steps_per_turn(std::uint32_t steps) { backlog_.set_steps_per_turn(steps); }
 
+  // Shards.
+  /// False while something lasts that concerns several peers at every step.
+  [[nodiscard]] bool suits_shards();
+  /// Whether a shard must leave the frame to the node. It need not have been verified.
+  [[nodiscard]] bool needs_the_node(const wire::Frame& frame);
+
   // Inputs from the application.
   void post(Operation& operation);
   /// Moves the buffer of `carrier` to the operation, if that still awaits one.
@@ -119,6 +125,12 @@ class Messaging final : public Failures {
   [[nodiscard]] const Revocations& revocations() const { return revocations_; }
 
  private:
+  struct Turn {
+    std::uint64_t posts = 0;
+    Time posts_left_at = never;  ///< When the last run of posts ended, if it left some waiting.
+    bool has_posts_left = false;
+  };
+
   /// Why the post that is being run is too old for the present session with one of its peers.
   [[nodiscard]] Obstacle earlier_session_of(const Operation& operation) const;
   void release_readmits();
@@ -130,11 +142,10 @@ class Messaging final : public Failures {
   void fail_revoked(Operation& operation, const CauseRef& cause);
 
   const Context context_;
-  Backlog backlog_;
-  PostCounts posts_;
+  Backlog backlog_{context_.shards};
+  PostCounts posts_;  ///< The node's. It lends the shards only when it has run them all.
   std::uint64_t posts_done_ = 0;  ///< Unlike `posts_.run`, without the one that is running.
-  std::uint64_t posts_this_turn_ = 0;
-  Time posts_left_at_ = never;  ///< When the last run of posts ended, if it left some waiting.
+  PerShard<Turn> turn_{context_.shards};
   bool is_reviewing_ = false;
   std::map<Rank, PeerList> held_readmits_;  ///< A new session must find nothing left of the last.
   std::map<Rank, std::vector<Operation*>> readmits_;

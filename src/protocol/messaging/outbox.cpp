@@ -136,7 +136,7 @@ void Outbox::expose(Peer& peer, Operation& send) {
 }
 
 SendQueue& Outbox::enqueue(Operation& send) {
-  SendQueue& queue = queues_.find_or_add({send.tag, send.channel, send.peer()});
+  SendQueue& queue = queues_.of(send.peer()).find_or_add({send.tag, send.channel, send.peer()});
   Outflow& out = context_.peer(send.peer()).out;
   if (queue.sends.empty() && !queue.completing) ++out.tags;
   queue.sends.push_back(send);
@@ -276,8 +276,8 @@ void Outbox::mark_written(Peer& peer, Operation& send) {
   peer.stream.sent = end_of(send);
   if (peer.out.express_credit() > 0) peer.out.usual_priority = send.priority;
   peer.out.window.add();
+  if (peer.out.in_flight.empty()) ++peers_with_flights_;
   peer.out.in_flight.push_back(send);
-  ++in_flight_;
   if (send.size <= context_.config.eager_bytes) peer.out.allowance.count(send.size, send.eager, +1);
 }
 
@@ -299,8 +299,8 @@ void Outbox::handle_link_dropped(Peer& peer) {
 void Outbox::end_flight(Operation& send) {
   if (!send.in_flight.is_linked()) return;
   send.in_flight.unlink();
-  --in_flight_;
   Peer& peer = context_.peer(send.peer());
+  if (peer.out.in_flight.empty()) --peers_with_flights_;
   if (peer.out.push.send == &send) pusher_.end(peer);
   if (send.size <= context_.config.eager_bytes) peer.out.allowance.count(send.size, send.eager, -1);
 }
@@ -341,7 +341,7 @@ void Outbox::take_back(Peer& peer, std::uint64_t sequence) {
     if (send.cancels_through != 0) cancel_from(send);
   }
   for (auto key = rewound.rbegin(); key != rewound.rend(); ++key) {
-    if (SendQueue* queue = queues_.find(*key)) settle(*queue);
+    if (SendQueue* queue = queues_.of(peer.rank()).find(*key)) settle(*queue);
   }
 }
 
@@ -381,7 +381,8 @@ void Outbox::handle_confirm(Peer& peer, const wire::Frame& frame) {
   SendQueue& queue = *send->queue;
   if (frame.code == ErrorCode::ok) {
     if (frame.patient != 0) patience_.note_delayed_confirm(send->posted_at, context_.wall_time());
-    patience_.note_confirm(in_flight_ == 1);
+    const auto& flights = peer.out.in_flight;
+    patience_.note_confirm(&flights.front() == &flights.back() && peers_with_flights_ == 1);
     count_success(peer.counters(), *send, context_.wall_time());
     decide(*send, nullptr);
   } else if (static_cast<BadBuffer>(frame.extra) == BadBuffer::refused) {
@@ -404,7 +405,7 @@ void Outbox::handle_confirm(Peer& peer, const wire::Frame& frame) {
 }
 
 void Outbox::handle_want(Peer& peer, const wire::Frame& frame) {
-  SendQueue* const queue = queues_.find({frame.tag, frame.channel, peer.rank()});
+  SendQueue* const queue = queues_.of(peer.rank()).find({frame.tag, frame.channel, peer.rank()});
   // A want that crossed the tag's latest probe is stale, and the probe will bring a true one.
   if (queue == nullptr || !queue->is_parked || frame.id <= queue->probe_sequence) return;
   queue->allowance = frame.size;
@@ -544,7 +545,7 @@ void Outbox::complete_in_order(SendQueue& queue) {
     queue.completing = false;
     if (queue.sends.empty()) {
       --context_.peer(queue.key.peer).out.tags;
-      queues_.erase(queue);
+      queues_.of(queue.key.peer).erase(queue);
     }
     return false;
   });

@@ -50,7 +50,7 @@ class Outbox {
   [[nodiscard]] EagerAllowance::Room room_for(const Peer& peer) const;
   /// The stream's count after the frames that were written with `send`, which is in flight.
   [[nodiscard]] std::uint64_t end_of(const Operation& send) const;
-  Table<SendQueue>& queues() { return queues_; }
+  PerSlice<Table<SendQueue>>& queues() { return queues_; }
   Bundler& bundler() { return bundler_; }
   Pusher& pusher() { return pusher_; }
 
@@ -91,10 +91,10 @@ class Outbox {
   Failures& failures_;
   const Revocations& revocations_;
   Backlog& backlog_;
-  Table<SendQueue> queues_;
+  PerSlice<Table<SendQueue>> queues_{context_.shards};
   List<SendQueue, &SendQueue::in_line> held_;  ///< While a replacement catches up.
   CauseRef cancellation_ = make_cause(ErrorCode::cancelled);
-  std::uint64_t in_flight_ = 0;  ///< To all peers.
+  alignas(64) std::atomic<Rank> peers_with_flights_{0};
   Patience patience_;
   Pusher pusher_;
   Bundler bundler_{context_};

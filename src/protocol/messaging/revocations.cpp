@@ -130,6 +130,7 @@ CauseRef Revocations::cause_for(ChannelId channel) const {
   if (!log_.contains(channel)) return exhausted_;
   const Revocation::Reason* const reason = log_.reason_for(channel);
   if (reason == nullptr) return forgotten_;
+  const Shards::Guard guard(context_.shards);
   if (!last_cause_.second || last_cause_.first != channel) {
     last_cause_ = {channel,
                    make_cause(ErrorCode::revoked, fmt::format("rank {} revoked the channel: {}",

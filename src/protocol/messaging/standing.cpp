@@ -118,7 +118,10 @@ bool StandingReceives::end_one(const CauseRef& cause) {
 void StandingReceives::complete_if_ended(Standing& standing) {
   if (standing.arriving > 0 || standing.operation == nullptr) return;
   if (standing.operation->stage != Stage::decided) return;
-  context_.ledger.complete(*std::exchange(standing.operation, nullptr));
+  // `end` is over, so nothing else looks at the operation.
+  context_.shards.by_node([this, &ended = *std::exchange(standing.operation, nullptr)] {
+    context_.ledger.complete(ended);
+  });
 }
 
 Standing* StandingReceives::ranged_in(ChannelId channel, TagRange tags) {
@@ -185,6 +188,7 @@ void StandingReceives::take(const Envelope& envelope, std::unique_ptr<std::byte[
   receive.at_once = standing.at_once;
   receive.channel = envelope.key.channel;
   receive.tag = envelope.key.tag;
+  receive.sources = envelope.key.peer;
   receive.account = standing.operation->account;
   receive.storage = std::move(payload);
   receive.head = std::move(head);
@@ -242,6 +246,7 @@ void StandingReceives::take_offer(Standing& standing, Operation& receive,
 }
 
 void StandingReceives::complete(Operation& receive) {
+  const Shards::Guard guard(context_.shards);
   Standing& standing = standing_of(receive);
   if (standing.takes_offers) {
     inbox_.budget().refund(context_.peer(receive.peer()).in, receive.early_charge);
@@ -270,11 +275,13 @@ void StandingReceives::complete(Operation& receive) {
 void StandingReceives::release(Operation& message) {
   const std::shared_ptr<void> account = std::move(message.account);
   Standing& standing = *static_cast<Standing*>(account.get());
-  standing.held_bytes -= message.size;
+  const std::uint64_t size = message.size;
+  message.recycle();
+  const Shards::Guard guard(context_.shards);
+  standing.held_bytes -= size;
   --standing.held_messages;
   standing.stalled_since = never;
   standing.has_warned = false;
-  message.recycle();
   handle_room(standing);
 }
 
@@ -329,6 +336,7 @@ void StandingReceives::turn_away(Standing& standing) {
 
 void StandingReceives::await_posts(Standing& standing) {
   turn_away(standing);
+  assert(!context_.shards.are_lent());
   if (!standing.to_feed.is_linked()) awaiting_posts_.push_back(standing);
 }
 

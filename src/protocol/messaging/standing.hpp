@@ -84,6 +84,7 @@ class StandingReceives {
   void ask_again_for(const Key& tag);
   /// Each tick also looks for room that appeared unannounced, as in the budget.
   void take_turn(bool is_tick);
+  [[nodiscard]] bool empty() const { return all_.empty(); }
   [[nodiscard]] bool awaits_posts() const { return !awaiting_posts_.empty(); }
 
  private:

@@ -38,17 +38,16 @@ Links::Links(const NodeContext& context, Sessions& sessions, Connector& connecto
       messaging_(messaging),
       signs_(signs),
       neighbours_(Topology::neighbours_of(context.config.rank, context.size(),
-                                          context.config.watched_each_way)),
-      read_buffer_(make_buffer()),
-      write_buffer_(make_buffer()) {}
+                                          context.config.watched_each_way)) {}
 
-void Links::abandon_turn() {
-  abandoned_buffers_ = {std::exchange(read_buffer_, make_buffer()),
-                        std::exchange(write_buffer_, make_buffer())};
-  dirty_.splice(dirty_.begin(), flushing_);
-  if (in_service_ == nullptr) return;
+void Links::abandon_turn(ShardIndex shard) {
+  Turn& turn = turn_[shard];
+  turn.abandoned_buffers = {std::exchange(turn.read_buffer, make_buffer()),
+                            std::exchange(turn.write_buffer, make_buffer())};
+  turn.dirty.splice(turn.dirty.begin(), turn.flushing);
+  if (turn.in_service == nullptr) return;
   // The frames in the buffers are gone, just as if their connection had lost them.
-  Peer& peer = *std::exchange(in_service_, nullptr);
+  Peer& peer = *std::exchange(turn.in_service, nullptr);
   hang_up(peer);
   if (!context_.is_self(peer)) return;
   peer.stream.acknowledge(peer.stream.received);
@@ -64,7 +63,8 @@ void Links::attach(Peer& peer, Connection connection, bool was_dialled) {
   peer.link->path_round_trip = peer.link->socket().round_trip();
   peer.link->is_short = peer.link->path_round_trip <= context_.config.bundles.longest_round_trip;
   by_token_[peer.link->token()] = &peer;
-  linked_.push_back(*peer.link);
+  turn_->linked.push_back(*peer.link);
+  follow_owner(*peer.link);
   ++peer.counters().connections;
 }
 
@@ -125,11 +125,12 @@ void Links::send(Peer& peer, const wire::Frame& frame) {
 }
 
 void Links::mark_dirty(Peer& peer) {
-  if (!peer.dirty.is_linked()) dirty_.push_back(peer);
+  assert(context_.shards.may_touch(peer.rank()));
+  if (!peer.dirty.is_linked()) turn_->dirty.push_back(peer);
 }
 
 void Links::mark_all_dirty() {
-  for (const Link& link : linked_) {
+  for (const Link& link : turn_->linked) {
     recall(link.peer);
     mark_dirty(link.peer);
   }
@@ -166,7 +167,7 @@ ExpressLane::Entry Links::claim_lane(Operation& send, ExpressLane::Space& space,
   // A head needs the engine at once, for the rest of its frames.
   if (const Entry entry = lane.enter(send, parcel, is_eager); entry != Entry::writer) return entry;
   if (!a_lane_was_used_.load()) a_lane_was_used_.store(true);
-  if (is_eager && next_look_.load() != never) {
+  if (is_eager && turn_.of_node().next_look.load() != never) {
     lane.admit_a_passenger();
   } else {
     lane.close_after_write();
@@ -175,8 +176,8 @@ ExpressLane::Entry Links::claim_lane(Operation& send, ExpressLane::Space& space,
 }
 
 void Links::recall_used_lanes() {
-  if (!a_lane_was_used_.exchange(false)) return;
-  for (const Link& link : linked_) {
+  if (context_.shards.are_lent() || !a_lane_was_used_.exchange(false)) return;
+  for (const Link& link : turn_->linked) {
     if (link.peer.lane.was_used()) recall(link.peer);
   }
 }
@@ -190,12 +191,12 @@ bool Links::is_undisturbed(const Peer& peer) const {
 void Links::probe_tails() {
   const Time now = context_.wall_time();
   // Either a posting thread sees this and wakes the engine, or its send is found here.
-  next_look_ = never;
-  bool must_look_again = a_lane_was_used_.load();
+  turn_->next_look = never;
+  bool must_look_again = !context_.shards.are_lent() && a_lane_was_used_.load();
   recall_used_lanes();
   // TCP's own timer is then as quick, and every message would get a ping.
   if (connector_.slowness() > TailProbe::slowest_turn) return;
-  for (Link& link : active_) {
+  for (Link& link : turn_->active) {
     Peer& peer = link.peer;
     const Sequencer& stream = peer.stream;
     const std::uint64_t awaited =
@@ -216,41 +217,43 @@ void Links::probe_tails() {
 }
 
 void Links::look_soon() {
-  if (next_look_.load(std::memory_order_relaxed) == never)
-    next_look_ = context_.wall_time() + TailProbe::look_every;
+  if (turn_->next_look.load(std::memory_order_relaxed) == never)
+    turn_->next_look = context_.wall_time() + TailProbe::look_every;
 }
 
 void Links::flush() {
-  if (next_look_.load(std::memory_order_relaxed) <= context_.wall_time()) probe_tails();
+  if (turn_->next_look.load(std::memory_order_relaxed) <= context_.wall_time()) probe_tails();
   while (confirms_held_until() <= context_.wall_time()) {
-    Peer& peer = holding_confirms_.front().peer;
+    Peer& peer = turn_->holding_confirms.front().peer;
     recall(peer);
     peer.link->holding_confirms.unlink();
     peer.link->held_until = never;
     mark_dirty(peer);
   }
 
-  flushing_.swap(dirty_);
-  for (int n = 0; n < flushes_in_a_turn && !flushing_.empty(); ++n) {
-    in_service_ = &flushing_.front();
-    recall(*in_service_);
-    flushing_.pop_front();
-    flush(*in_service_);
+  turn_->flushing.swap(turn_->dirty);
+  for (int n = 0; n < flushes_in_a_turn && !turn_->flushing.empty(); ++n) {
+    turn_->in_service = &turn_->flushing.front();
+    recall(*turn_->in_service);
+    turn_->flushing.pop_front();
+    flush(*turn_->in_service);
   }
-  in_service_ = nullptr;
-  dirty_.splice(dirty_.begin(), flushing_);
+  turn_->in_service = nullptr;
+  turn_->dirty.splice(turn_->dirty.begin(), turn_->flushing);
 }
 
 Time Links::deadline() const {
-  return std::min(confirms_held_until(), next_look_.load(std::memory_order_relaxed));
+  return std::min(confirms_held_until(), turn_->next_look.load(std::memory_order_relaxed));
 }
 
 Time Links::confirms_held_until() const {
-  return holding_confirms_.empty() ? never : holding_confirms_.front().held_until;
+  return turn_->holding_confirms.empty() ? never : turn_->holding_confirms.front().held_until;
 }
 
 void Links::flush(Peer& peer) {
-  wire::FrameWriter writer(*write_buffer_);
+  if (context_.shards.are_lent() && !is_settled(peer))
+    return context_.shards.by_node([this, &peer] { mark_dirty(peer); });
+  wire::FrameWriter writer(*turn_->write_buffer);
   if (context_.is_self(peer)) {
     if (!peer.is_live()) peer.stream = {};
     if (!peer.is_live()) return;
@@ -267,7 +270,7 @@ void Links::flush(Peer& peer) {
     peer.stall.note_owed(context_.now());
     return connector_.dial_control(peer.rank());
   }
-  if (!peer.link->active.is_linked()) active_.push_back(*peer.link);
+  if (!peer.link->active.is_linked()) turn_->active.push_back(*peer.link);
   if (peer.has_undelivered()) peer.stall.note_owed(context_.now());
 
   Link& link = *peer.link;
@@ -290,16 +293,17 @@ void Links::flush(Peer& peer) {
       hold = false;
     }
     write_link_frames(peer, writer);
+    context_.shards.note_load(peer.rank(), peer.stream.sent - sent_before, writer.bytes().size());
     if (hold) {
       link.hold(link.seal(writer.bytes()));
     } else {
       link.held_until = never;
       peer.link->holding_confirms.unlink();
       error = link.write(link.seal(writer.bytes()));
-      if (long_turn_.goes_on_after(writer.bytes().size(), peer.stream.sent - sent_before) &&
+      if (turn_->long_turn.goes_on_after(writer.bytes().size(), peer.stream.sent - sent_before) &&
           error == 0 && !link.holds_output() && has_output(peer)) {
         peer.dirty.unlink();
-        flushing_.push_back(peer);
+        turn_->flushing.push_back(peer);
       }
     }
   }
@@ -321,7 +325,7 @@ bool Links::may_hold_confirms(Peer& peer) {
       std::ranges::all_of(frames, [](const wire::Frame& frame) { return frame.patient != 0; });
   if (may_hold && !is_holding) {
     link.held_until = context_.wall_time() + Patience::longest_wait;
-    holding_confirms_.push_back(*peer.link);
+    turn_->holding_confirms.push_back(*peer.link);
   }
   return may_hold;
 }
@@ -381,7 +385,7 @@ void Links::after_write(Peer& peer) {
   if (link.last_used == context_.now()) {
     if (peer.out.has_unconfirmed()) look_soon();
     peer.link->linked.unlink();
-    linked_.push_back(*peer.link);
+    turn_->linked.push_back(*peer.link);
   }
   const bool blocked = link.holds_output() && link.held_until == never;
   link.await_writable(blocked);
@@ -395,7 +399,8 @@ void Links::after_write(Peer& peer) {
   } else if (peer.leave_sent && peer.leave_received) {
     mark_retiring(link);
     mark_dirty(peer);
-  } else if (is_undisturbed(peer) && peer.out.allows_express() && peer.lane.is_closed()) {
+  } else if (!context_.shards.is_split() && is_undisturbed(peer) && peer.out.allows_express() &&
+             peer.lane.is_closed()) {
     peer.lane.lend(link, peer.out.express_credit(), messaging_.outbox().room_for(peer),
                    messaging_.outbox().pusher().longest_head(peer));
   }
@@ -411,7 +416,7 @@ bool Links::is_wanted(const Peer& peer) const {
 void Links::retire_spare_links() {
   const Time idle_since = context_.now() - context_.config.retire_after();
   const Time had_its_turn = context_.now() - context_.config.pace();
-  for (auto next = linked_.begin(); next != linked_.end();) {
+  for (auto next = turn_->linked.begin(); next != turn_->linked.end();) {
     Peer& peer = (next++)->peer;
     Link& link = *peer.link;
     const bool is_short = connector_.excess_sockets() > retiring_;

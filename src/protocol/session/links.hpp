@@ -37,15 +37,22 @@ class Links {
   void tell_of_loss(Peer& peer, std::string_view why);
   /// The next turn follows a pause. It reads all that has gathered, since a second turn for the
   /// rest would write to each peer again.
-  void expect_a_group() { expects_a_group_ = true; }
+  void expect_a_group() { turn_->expects_a_group = true; }
   void begin_turn() {
-    is_group_ = std::exchange(expects_a_group_, false);
-    bytes_read_ = 0;
-    long_turn_.begin();
+    turn_->is_group = std::exchange(turn_->expects_a_group, false);
+    turn_->bytes_read = 0;
+    turn_->long_turn.begin();
   }
-  [[nodiscard]] bool has_served_a_stream() const { return long_turn_.has_served_a_stream(); }
+  [[nodiscard]] bool has_served_a_stream() const { return turn_->long_turn.has_served_a_stream(); }
   /// Repairs a turn that stopped for good in a record's copy. That turn keeps its buffers.
-  void abandon_turn();
+  void abandon_turn(ShardIndex shard = whole_node);
+
+  /// Has each connection report to the loop that now serves its peer.
+  void follow_owners();
+  void lend_shards();
+  /// Right after that: whether it has got something to write, now or at a deadline.
+  [[nodiscard]] bool has_work_for(ShardIndex shard) const;
+  void recall_shards();
   /// False if the token is not a control connection's.
   bool handle_socket(Token token, bool readable);
 
@@ -65,7 +72,7 @@ class Links {
   /// Writes to each peer that has something queued: once, unless that is a stream.
   void flush();
   /// Whether another turn would find something to do at once.
-  bool has_work() { return std::exchange(more_to_read_, false) || !dirty_.empty(); }
+  bool has_work() { return std::exchange(turn_->more_to_read, false) || !turn_->dirty.empty(); }
   /// Whether there is a reason to have a connection to the peer.
   [[nodiscard]] bool is_wanted(const Peer& peer) const;
   /// Whether it has nothing to send only because it must be asked again for what a fault has lost.
@@ -81,8 +88,8 @@ class Links {
   void retire_spare_links();
   void retire(Peer& peer);
   [[nodiscard]] Time deadline() const;
-  [[nodiscard]] bool holds_confirms() const { return !holding_confirms_.empty(); }
-  [[nodiscard]] bool empty() const { return linked_.empty(); }
+  [[nodiscard]] bool holds_confirms() const { return !turn_->holding_confirms.empty(); }
+  [[nodiscard]] bool empty() const { return turn_->linked.empty(); }
 
  private:
   /// Large enough to make system calls cheap, and small enough to stay in cache. The kernel copies
@@ -90,6 +97,37 @@ class Links {
   struct alignas(64) Buffer : std::array<std::byte, (256 << 10) + wire::max_eager_bytes> {};
 
   static std::unique_ptr<Buffer> make_buffer();
+
+  /// The links that the node or a shard is serving, and what it serves them with.
+  struct Turn {
+    explicit Turn(const NodeContext* context)
+        : long_turn([context] { return context->host.clock() - context->wall_time(); }) {}
+
+    List<Link, &Link::linked> linked;  ///< Least recently used first.
+    List<Link, &Link::active> active;  ///< Those that the next tick must look at.
+    List<Peer, &Peer::dirty> dirty;
+    List<Peer, &Peer::dirty> flushing;
+    Peer* in_service = nullptr;  ///< Frames to or from it may be in the buffers.
+    List<Link, &Link::holding_confirms> holding_confirms;
+    std::size_t bytes_read = 0;
+    bool expects_a_group = false;
+    bool is_group = false;
+    bool more_to_read = false;
+    LongTurn long_turn;
+    std::unique_ptr<Buffer> read_buffer = make_buffer();
+    std::unique_ptr<Buffer> write_buffer = make_buffer();
+    std::array<std::unique_ptr<Buffer>, 2> abandoned_buffers;
+    std::atomic<Time> next_look{never};  ///< For tails to probe. Posting threads read the node's.
+  };
+
+  /// Whether the session and its connection are in their everyday state, which shards can serve.
+  [[nodiscard]] bool is_settled(const Peer& peer) const;
+  /// Runs `work` now, or in the node's next turn if the link is still there then. No more is read
+  /// from it until that.
+  void by_node(Peer& peer, Function<void()> work);
+  /// The node goes on with these bytes, which have just been read.
+  void leave_to_node(Peer& peer, std::span<const std::byte> bytes);
+  void follow_owner(Link& link);
 
   void read_stream(Peer& peer);
   void adopt(Peer& peer, Batch sends);
@@ -148,23 +186,9 @@ class Links {
   Signs& signs_;
   const std::vector<Rank> neighbours_;
   absl::flat_hash_map<Token, Peer*> by_token_;
-  List<Link, &Link::linked> linked_;  ///< Least recently used first.
-  List<Link, &Link::active> active_;  ///< Those that the next tick must look at.
-  List<Peer, &Peer::dirty> dirty_;
-  List<Peer, &Peer::dirty> flushing_;
-  Peer* in_service_ = nullptr;  ///< Frames to or from it may be in the buffers.
-  List<Link, &Link::holding_confirms> holding_confirms_;
+  PerShard<Turn> turn_{context_.shards, &context_};
   std::uint32_t retiring_ = 0;
-  std::size_t bytes_read_ = 0;  ///< In this turn.
-  bool expects_a_group_ = false;
-  bool is_group_ = false;
-  LongTurn long_turn_{[this] { return context_.host.clock() - context_.wall_time(); }};
   std::atomic<bool> a_lane_was_used_{false};
-  std::atomic<Time> next_look_{never};  ///< For tails to probe. Posting threads read it.
-  bool more_to_read_ = false;
-  std::unique_ptr<Buffer> read_buffer_;
-  std::unique_ptr<Buffer> write_buffer_;
-  std::array<std::unique_ptr<Buffer>, 2> abandoned_buffers_;
 };
 
 }  // namespace landfall::protocol

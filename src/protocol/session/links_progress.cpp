@@ -72,7 +72,7 @@ void Links::note_fault(Peer& peer, const Fault& fault, std::string_view why) {
 void Links::handle_tick() {
   recall_used_lanes();
   // Giving up one peer closes only its own connection.
-  for (auto next = active_.begin(); next != active_.end();) {
+  for (auto next = turn_->active.begin(); next != turn_->active.end();) {
     Peer& peer = (next++)->peer;
     acknowledge_in_time(peer);
     report_signs_of_life(peer);

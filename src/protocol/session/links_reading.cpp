@@ -35,27 +35,29 @@ bool leaves_the_lane_open(const wire::Frame& frame) {
 bool Links::handle_socket(Token token, bool readable) {
   const auto found = by_token_.find(token);
   if (found == by_token_.end()) return false;
-  in_service_ = found->second;
-  mark_dirty(*in_service_);
-  if (readable) read_stream(*in_service_);
-  in_service_ = nullptr;
+  if (!context_.shards.may_touch(found->second->rank())) return true;  // It has just changed hands.
+  turn_->in_service = found->second;
+  mark_dirty(*turn_->in_service);
+  if (readable) read_stream(*turn_->in_service);
+  turn_->in_service = nullptr;
   return true;
 }
 
 void Links::read_stream(Peer& peer) {
   const Token token = peer.link->token();
   // While the clock bounds the turn, a stream's bytes do not count against it.
-  for (const std::size_t bytes_before = bytes_read_;; bytes_read_ = bytes_before) {
+  for (const std::size_t bytes_before = turn_->bytes_read;; turn_->bytes_read = bytes_before) {
     const std::uint64_t frames_before = peer.stream.received;
     read(peer);
     if (!peer.link || peer.link->token() != token ||
-        !long_turn_.goes_on_after(bytes_read_ - bytes_before, peer.stream.received - frames_before))
+        !turn_->long_turn.goes_on_after(turn_->bytes_read - bytes_before,
+                                        peer.stream.received - frames_before))
       return;
   }
 }
 
 bool Links::has_read_enough() const {
-  return bytes_read_ >= (is_group_ ? bytes_in_a_group : bytes_in_a_turn);
+  return turn_->bytes_read >= (turn_->is_group ? bytes_in_a_group : bytes_in_a_turn);
 }
 
 void Links::read(Peer& peer) {
@@ -64,15 +66,20 @@ void Links::read(Peer& peer) {
 }
 
 bool Links::read_once(Peer& peer) {
+  if (peer.link->awaits_node) return false;
   const Token token = peer.link->token();
   const auto is_gone = [&] { return !peer.link || peer.link->token() != token; };
   std::span<const std::byte> bytes;
   const std::size_t most = has_read_enough() ? bytes_in_a_long_turn : bytes_in_a_read;
   std::size_t asked = 0;
   const Moved moved = read_bytes(peer, most, bytes, asked);
-  if (moved.error != 0) break_link(peer, std::generic_category().message(moved.error));
+  if (moved.error != 0) {
+    by_node(peer, [this, &peer, error = moved.error] {
+      break_link(peer, std::generic_category().message(error));
+    });
+  }
   if (moved.error != 0 || moved.bytes == 0) return false;
-  bytes_read_ += moved.bytes;
+  turn_->bytes_read += moved.bytes;
   peer.link->got_bytes = true;
 
   // Whatever was posted before these bytes came is put in place for them, or counted as ahead.
@@ -81,7 +88,8 @@ bool Links::read_once(Peer& peer) {
   adopt(peer, peer.lane.collect());
   const std::uint64_t received = peer.stream.received;
   const std::span<const std::byte> rest = take_frames(peer, bytes);
-  if (is_gone()) return false;
+  context_.shards.note_load(peer.rank(), peer.stream.received - received, moved.bytes);
+  if (is_gone() || peer.link->awaits_node) return false;
   Link& link = *peer.link;
   link.keep(rest);
   if (const std::uint64_t frames = peer.stream.received - received; frames > 0)
@@ -89,15 +97,16 @@ bool Links::read_once(Peer& peer) {
   const bool was_full = moved.bytes == asked;
   if (was_full && !link.pushed && asked == bytes_before_a_block) link.carries_blocks = false;
   const bool goes_on = was_full && (link.pushed || asked == bytes_before_a_block);
-  const bool is_stream = !link.carries_blocks && !is_group_ && moved.bytes > asked / 2;
-  if (!goes_on || has_read_enough()) more_to_read_ = more_to_read_ || was_full || is_stream;
+  const bool is_stream = !link.carries_blocks && !turn_->is_group && moved.bytes > asked / 2;
+  if (!goes_on || has_read_enough())
+    turn_->more_to_read = turn_->more_to_read || was_full || is_stream;
   return goes_on;
 }
 
 Moved Links::read_bytes(Peer& peer, std::size_t most_bytes, std::span<const std::byte>& bytes,
                         std::size_t& asked_bytes) {
   Link& link = *peer.link;
-  const std::span<std::byte> scratch(*read_buffer_);
+  const std::span<std::byte> scratch(*turn_->read_buffer);
   if (link.pushed) {
     Moved moved;
     const auto read = [&](std::span<std::byte> place) {
@@ -156,9 +165,20 @@ wire::Parsed Links::next_frame(Peer& peer, std::span<const std::byte>& bytes) {
 
 std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::byte> bytes) {
   const bool is_self = context_.is_self(peer);
+  const bool is_shard = context_.shards.are_lent();
+  // The node's posts may include the receives for these frames.
+  if (is_shard && (!is_settled(peer) || context_.host.has_posts_for_the_node())) {
+    leave_to_node(peer, bytes);
+    return {};
+  }
   Lookahead::Frames scout(messaging_.lookahead(), peer.rank(), bytes);
   for (wire::Position own = 0; is_self || peer.link; ++own) {
     scout.step();
+    if (is_shard && !peer.link->pushed && bytes.size() >= sizeof(wire::Frame) &&
+        messaging_.needs_the_node(wire::load<wire::Frame>(bytes))) {
+      leave_to_node(peer, bytes);
+      break;
+    }
     const wire::Parsed parsed = is_self ? wire::parse(bytes, own) : next_frame(peer, bytes);
     if (parsed.status == wire::Parsed::Status::incomplete) break;
     if (is_self) bytes = bytes.subspan(parsed.length());
@@ -182,8 +202,11 @@ std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::b
       sound = take_link_frame(peer, parsed.frame);
     }
     if (!sound && peer.link) {
-      context_.reporter.note_corruption(peer.rank());
-      break_link(peer, "a frame arrived corrupt");
+      by_node(peer, [this, &peer] {
+        context_.reporter.note_corruption(peer.rank());
+        break_link(peer, "a frame arrived corrupt");
+      });
+      if (is_shard) break;
     }
   }
   return bytes;

@@ -191,9 +191,8 @@ bool Views::has_operations() const {
   for (ChannelId i = 0; i < channels_in_a_view; ++i) {
     if (ledger.has_untaken_on(first_channel_of_view(number_) + i)) return true;
   }
-  return std::ranges::any_of(ledger.pending(), [this](const Operation& operation) {
-    return view_of(operation.channel) == number_;
-  });
+  return ledger.is_any_pending(
+      [this](const Operation& operation) { return view_of(operation.channel) == number_; });
 }
 
 }  // namespace landfall::protocol

@@ -153,7 +153,8 @@ void Application::handle_message(Operation& message, const Record& subscription)
   hold([this, &message, &held = unreleased_[subscription.number]] {
     --held.first;
     held.second -= message.size;
-    process_.post([&message](Engine& engine) { engine.standing().release(message); });
+    process_.post([&message](Engine& engine) { engine.standing().release(message); },
+                  message.peer());
   });
 }
 
@@ -175,7 +176,8 @@ void Application::decide_offer(std::uint64_t offer_id, const protocol::Envelope&
                   .offered = offered,
                   .message = send}));
   process_.post(
-      [offer_id, &receive](Engine& engine) { engine.standing().accept(offer_id, receive); });
+      [offer_id, &receive](Engine& engine) { engine.standing().accept(offer_id, receive); },
+      key.peer);
 }
 
 void Application::hold(Function<void()> release) {

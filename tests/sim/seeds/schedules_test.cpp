@@ -5,12 +5,12 @@
 namespace landfall::sim {
 namespace {
 
-void expect_sound(std::uint64_t seed, Scale scale = Scale::ordinary) {
-  const Outcome outcome = run_schedule(seed, nullptr, scale);
+void expect_sound(std::uint64_t seed, Scale scale = Scale::ordinary, bool has_shards = false) {
+  const Outcome outcome = run_schedule(seed, nullptr, scale, has_shards);
   if (outcome.violations.empty()) return;
   ADD_FAILURE() << outcome.violations[0].rule << ": " << outcome.violations[0].text
                 << "\nFor the whole story, run: simulate --trace --seed " << seed
-                << (scale == Scale::large ? " --large" : "")
+                << (has_shards ? " --shards" : "") << (scale == Scale::large ? " --large" : "")
                 << (scale == Scale::flows ? " --flows" : "")
                 << (scale == Scale::bundles ? " --bundles" : "")
                 << (scale == Scale::views ? " --views" : "")
@@ -98,6 +98,14 @@ TEST(SchedulesOfFlows, KeepEveryPromise) {
 
 TEST(SchedulesOfBundles, KeepEveryPromise) {
   for (int seed = 1; seed <= seeds_in_a_test; ++seed) expect_sound(seed, Scale::bundles);
+}
+
+TEST(SchedulesWithShards, KeepEveryPromise) {
+  for (int seed = 1; seed <= seeds_in_a_test; ++seed) expect_sound(seed, Scale::ordinary, true);
+}
+
+TEST(SchedulesWithShards, KeepEveryPromiseOfViews) {
+  for (int seed = 1; seed <= slow_seeds_in_a_test; ++seed) expect_sound(seed, Scale::views, true);
 }
 
 TEST(Seeds, ReplayExactlyWhateverRanBefore) {

@@ -5,7 +5,7 @@ namespace landfall::sim {
 using protocol::LoopIndex;
 
 Movers::Movers(World& world, const protocol::Config& config,
-               Function<void(EngineNotice)> tell_engine)
+               Function<void(EngineNotice, Rank)> tell_engine)
     : world_(world), tell_engine_(std::move(tell_engine)), bulk_(config, *this) {
   for (LoopIndex loop = 1; loop <= config.movers; ++loop) {
     loops_.emplace_back(world, [this, loop](const Loop::Events& events) { run(loop, events); });

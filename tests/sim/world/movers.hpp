@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "protocol/base/shards.hpp"
 #include "protocol/bulk/bulk.hpp"
 #include "tests/sim/world/loop.hpp"
 
@@ -13,7 +14,8 @@ class Movers final : public protocol::BulkHost {
  public:
   using EngineNotice = Function<void(protocol::BulkClient&)>;
 
-  Movers(World& world, const protocol::Config& config, Function<void(EngineNotice)> tell_engine);
+  Movers(World& world, const protocol::Config& config,
+         Function<void(EngineNotice, Rank)> tell_engine);
 
   std::deque<Loop>& loops() { return loops_; }
   void submit(Function<void(protocol::Bulk&)> command);
@@ -25,7 +27,12 @@ class Movers final : public protocol::BulkHost {
   /// A stall here is a nested call, so its loop cannot run until it ends.
   bool replace_mover(protocol::LoopIndex /*loop*/) override { return false; }
   void wake(protocol::LoopIndex loop) override { loops_[loop - 1].wake(); }
-  void tell_engine(EngineNotice notice) override { tell_engine_(std::move(notice)); }
+  void tell_engine(EngineNotice notice) override {
+    tell_engine_(std::move(notice), protocol::no_peer);
+  }
+  void give_back(const protocol::Operation& operation, EngineNotice notice) override {
+    tell_engine_(std::move(notice), operation.is_bundle ? protocol::no_peer : operation.peer());
+  }
   Time clock() override { return world_.now(); }
 
  private:
@@ -35,7 +42,7 @@ class Movers final : public protocol::BulkHost {
   void maybe_stall();
 
   World& world_;
-  Function<void(EngineNotice)> tell_engine_;
+  Function<void(EngineNotice, Rank)> tell_engine_;
   std::deque<Loop> loops_;
   std::deque<Function<void(protocol::Bulk&)>> commands_;
   protocol::Bulk bulk_;

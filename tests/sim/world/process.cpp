@@ -7,6 +7,17 @@ namespace landfall::sim {
 using protocol::Engine;
 using protocol::Operation;
 
+namespace {
+
+protocol::Config with_shards(protocol::Config config, World& world) {
+  if (!world.physics.has_shards) return config;
+  config.shards = world.random.pick({0U, 2U, 2U, 3U, 4U});
+  config.always_splits = true;
+  return config;
+}
+
+}  // namespace
+
 Process::Process(Network& network, Station& station, const protocol::Config& config,
                  std::span<const wire::Member> roster)
     : network_(network),
@@ -14,12 +25,17 @@ Process::Process(Network& network, Station& station, const protocol::Config& con
       station_(station),
       loop_(world_, [this](const Loop::Events& events) { take_turn(events); }),
       shared_(roster.size()),
-      engine_(protocol::divide_sockets(config, roster), *this, shared_, roster),
+      engine_(protocol::divide_sockets(with_shards(config, world_), roster), *this, shared_,
+              roster),
       movers_(world_, engine_.config(),
-              [this](Movers::EngineNotice notice) { post(std::move(notice)); }),
+              [this](Movers::EngineNotice notice, Rank peer) { post(std::move(notice), peer); }),
       health_(network, station, loops_, engine_.config(), shared_, roster,
               [this](HealthLoop::EngineNotice notice) { post(std::move(notice)); }) {
   for (Loop& loop : movers_.loops()) loops_.push_back(&loop);
+  for (protocol::ShardIndex index = 1; index <= engine_.shards().count(); ++index) {
+    const auto turn = [this, index](const Loop::Events& events) { take_turn_of(index, events); };
+    loops_.push_back(&shards_.emplace_back(Shard{Loop(world_, turn)}).loop);
+  }
   loops_.push_back(&health_.loop());
   // A small job's queues are shallow, so only very short turns leave work deferred.
   constexpr std::array steps_per_turn{1U, 3U, 16U, 1024U};
@@ -35,11 +51,15 @@ Process::Process(Network& network, Station& station, const protocol::Config& con
 }
 
 void Process::take_turn(const Loop::Events& events) {
+  // It may run while a shard of any process is stalled in its turn.
+  const protocol::Shards::Scope scope(protocol::whole_node);
   if (ended_) {
     for (auto& command : std::exchange(mailbox_, {})) command(engine_);
     return engine_.messaging().finish_late_work();
   }
   sleep_ = Sleep::awake;
+  if (!recall_shards()) return;
+  const bool was_split = engine_.shards().is_split();
   engine_.begin_turn();
   run_posted();
   const bool listener_first = has_callers() && world_.random.one_in(2);
@@ -54,7 +74,13 @@ void Process::take_turn(const Loop::Events& events) {
     network_.stop_listening(station_);
     movers_.stop();
     if (!mailbox_.empty()) loop_.wake();
-  } else if (busy || !mailbox_.empty() || has_callers()) {
+  } else if (engine_.lend_shards(!mailbox_.empty())) {
+    for (protocol::ShardIndex index = 1; index <= shards_.size(); ++index) {
+      Shard& shard = shards_[index - 1];
+      if (std::exchange(shard.has_waited, false) || engine_.must_wake(index)) shard.loop.wake();
+    }
+    has_callers() ? loop_.wake() : loop_.wake_by(engine_.deadline());
+  } else if (busy || was_split || !mailbox_.empty() || has_callers()) {
     loop_.wake();
   } else {
     sleep_ = engine_.could_use_a_receive() ? Sleep::asleep : Sleep::sound_asleep;
@@ -63,16 +89,59 @@ void Process::take_turn(const Loop::Events& events) {
   after_each_turn();
 }
 
+bool Process::recall_shards() {
+  if (!engine_.shards().are_lent()) return true;
+  awaits_shards_ = std::ranges::any_of(shards_, &Shard::is_in_turn);
+  if (awaits_shards_) return false;
+  engine_.recall_shards();
+  for (Shard& shard : shards_) {
+    mailbox_.insert(mailbox_.begin(), std::move_iterator(shard.mailbox.begin()),
+                    std::move_iterator(shard.mailbox.end()));
+    shard.mailbox.clear();
+  }
+  return true;
+}
+
+void Process::take_turn_of(protocol::ShardIndex index, const Loop::Events& events) {
+  protocol::Shards& shards = engine_.shards();
+  Shard& shard = shards_[index - 1];
+  // A post for the node may come just too late to keep it from this turn.
+  shard.has_waited = !shards.are_lent() || shards.is_node_wanted() || awaits_shards_ ||
+                     (!mailbox_.empty() && world_.random.one_in(2));
+  if (shard.has_waited) return;
+  {
+    const protocol::Shards::Scope scope(index);
+    shard.is_in_turn = true;
+    engine_.begin_turn();
+    run_posted();
+    for (const Loop::Event& event : events)
+      engine_.links().handle_socket(event.token, event.readable);
+    const bool is_busy = engine_.end_turn();
+    is_busy || !shard.mailbox.empty() ? shard.loop.wake() : shard.loop.wake_by(engine_.deadline());
+    shard.is_in_turn = false;
+  }
+  if (shards.is_node_wanted() || awaits_shards_) loop_.wake();
+  movers_.dispatch();
+  after_each_turn();
+}
+
 void Process::run_posted() {
-  auto commands = std::exchange(mailbox_, {});
+  const protocol::ShardIndex shard = engine_.shards().current();
+  Commands& mailbox = shard == protocol::whole_node ? mailbox_ : shards_[shard - 1].mailbox;
+  auto commands = std::exchange(mailbox, {});
   auto next = commands.begin();
   runs_posts_ = true;
   engine_.messaging().run_posts(commands.size(), [&] { (*next++)(engine_); });
   runs_posts_ = false;
-  mailbox_.insert(mailbox_.begin(), std::move_iterator(next), std::move_iterator(commands.end()));
+  mailbox.insert(mailbox.begin(), std::move_iterator(next), std::move_iterator(commands.end()));
 }
 
-void Process::post(Function<void(Engine&)> command) {
+void Process::post(Function<void(Engine&)> command, Rank peer) {
+  if (peer != protocol::no_peer && engine_.shards().are_lent() && mailbox_.empty()) {
+    Shard& shard = shards_[engine_.shards().owner_of(peer) - 1];
+    shard.mailbox.push_back(std::move(command));
+    return shard.loop.wake();
+  }
   mailbox_.push_back(std::move(command));
   sleep_ = Sleep::awake;
   loop_.wake();
@@ -109,7 +178,9 @@ void Process::post(Operation& operation) {
   if (operation.kind == Operation::Kind::receive && sleep_ == Sleep::sound_asleep) {
     mailbox_.emplace_back(command);
   } else {
-    post(command);
+    const bool is_for_a_peer =
+        operation.kind <= Operation::Kind::receive && operation.names_one_peer();
+    post(command, is_for_a_peer ? operation.peer() : protocol::no_peer);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 #include "protocol/engine.hpp"
 #include "tests/sim/world/health_loop.hpp"
@@ -16,7 +17,8 @@ class Process final : public protocol::EngineHost {
           std::span<const wire::Member> roster);
 
   void post(protocol::Operation& operation);
-  void post(Function<void(protocol::Engine&)> command);
+  /// With a `peer`, the command concerns no other, and may run in its shard.
+  void post(Function<void(protocol::Engine&)> command, Rank peer = protocol::no_peer);
   /// Runs `action` now, or when the process is no longer paused.
   void when_awake(Function<void()> action);
   void set_paused(bool paused);
@@ -41,6 +43,7 @@ class Process final : public protocol::EngineHost {
   [[nodiscard]] std::uint32_t open_sockets() const override { return 1 + station_.open_sockets; }
   [[nodiscard]] std::uint32_t peak_sockets() const override { return 1 + station_.peak_sockets; }
   void run_posted() override;
+  [[nodiscard]] bool has_posts_for_the_node() const override { return !mailbox_.empty(); }
   void deliver(Batch batch) override { batch.run_all(); }
   Time clock() override { return world_.now(); }
   void tell_bulk(Function<void(protocol::Bulk&)> command) override {
@@ -62,7 +65,18 @@ class Process final : public protocol::EngineHost {
 
   enum class Sleep { awake, asleep, sound_asleep };
 
+  using Commands = std::vector<Function<void(protocol::Engine&)>>;
+  struct Shard {
+    Loop loop;
+    Commands mailbox{};
+    bool is_in_turn = false;
+    bool has_waited = false;  ///< For the node to lend it again.
+  };
+
   void take_turn(const Loop::Events& events);
+  void take_turn_of(protocol::ShardIndex index, const Loop::Events& events);
+  /// False if one is in its turn, which has let other threads run.
+  bool recall_shards();
   [[nodiscard]] bool has_callers() const { return accepting_ && !station_.backlog.empty(); }
   bool send_express(protocol::Operation& send);
 
@@ -76,7 +90,9 @@ class Process final : public protocol::EngineHost {
   Movers movers_;
   HealthLoop health_;
 
-  std::vector<Function<void(protocol::Engine&)>> mailbox_;
+  Commands mailbox_;
+  std::deque<Shard> shards_;
+  bool awaits_shards_ = false;
   std::vector<Function<void()>> on_waking_;
   Sleep sleep_ = Sleep::awake;
   unsigned stalled_writers_ = 0;

@@ -25,6 +25,7 @@ struct Physics {
   unsigned writer_stall_odds = 0;
   unsigned leader_stall_odds = 0;
   bool has_two_networks = false;
+  bool has_shards = false;  ///< Each process then draws how many.
 };
 
 /// Virtual time, and the one source of chance.
