@@ -27,6 +27,25 @@ every job, and the graph runner five times for each task.
 oneTBB's and OpenMP's queues use the same line. An OpenMP runner also took its region's lock around each job, and now does
 so only after `finish`.
 
+Three alternating runs on 32 EPYC cores, with 24 workers: the median and the range. The pool's "before" is from a series in
+which the host took much of the machine's time, and the new pool was 92 to 95% and 80 to 86% busy in its first two rows.
+
+| Workers busy, % | Before | After |
+|---|---|---|
+| `fat --floor shared-memory`, 150 us | 61 (35 to 73) | 95.8 (95.7 to 96.0) |
+| The same, 50 us | 9 (8 to 10) | 90.4 (89.0 to 91.7) |
+| `landfall-bench-queues pool`, four pushing threads, 150 us | 61 (45 to 81) | 96 (95 to 97) |
+| The same, 50 us | 34 (32 to 38) | 93 (92 to 94) |
+| `onetbb`, 150 us and 50 us | 88 (87 to 88), 75 (74 to 76) | 95 (95 to 96), 92 (91 to 93) |
+| `openmp`, 150 us and 50 us | 89 (88 to 90), 74 (72 to 74) | 96 (96 to 97), 93 (93 to 94) |
+
+- A batch starts all of 24 idle workers in 0.27 ms, where it took 6.5 to 7.7. One job starts in 6 us, where it took 10.
+- `rate` and `lsqr-small` were level, within that noisy series' wide ranges.
+- **The limit is now about 5 million jobs a second,** or 200 ns of serial time for each, in all three queues. The adapters had 1.3.
+  192 cores need 4 million at 150 us, so that is near. The refill's cache miss for each job is my guess, and there is no profile.
+- **Jobs that do nothing got slower** where workers push them: 5 million a second against 6 to 9 with 24 workers, and 4.5 to 12
+  against 6 to 13 with two. The old pool probably ran them on few cores, with the other workers asleep on its mutex.
+
 ## The graph runner
 
 `Dataflow` stays sequential, since the simulation must make the same choices. So its lock is taken less, and is not waited for.
@@ -37,7 +56,27 @@ so only after `finish`.
   long tasks, it chooses none, and priorities hold exactly.
 - One thread wakes at most 16 workers, and compares at most 16 sleepers for each.
 
-It reserves no cores by default any more, since [two reserved cores cap tiles](fat-rank.md) at 11 Gbit/s.
+**This saved CPU at 50 us, and no time yet.** I had guessed that the lock was a limit at 150 us, and it was not. These are times over
+the bound, in three alternating runs with no reserved core, of the four changes together. Every digest was the same.
+`bursts` was kept out of the tuning.
+
+| Case | Before | After |
+|---|---|---|
+| `star-fat` over shared memory | 1.21 (1.21 to 1.23) | 1.21 (1.20 to 1.21) |
+| `star-50us-fat` over shared memory | 2.82 (2.78 to 2.89) | 2.79 (2.73 to 2.86) |
+| Its workers' overhead, CPU-seconds | 38 (36 to 39) | 24 (23 to 24) |
+| `loom-fat` over shared memory, and on Landfall | 1.10, 1.14 | 1.10, 1.13 |
+| `bursts-fat` over shared memory | 1.17 (1.16 to 1.18) | 1.18 (1.17 to 1.19) |
+| `star-fat` on Landfall, with one control thread | 3.05 (2.94 to 3.07) | 3.05 (2.83 to 3.09) |
+| `seismic-8x4`, `cg-8x4`, `cg-2x16` | 1.25, 1.93, 1.87 | 1.24, 1.95, 1.85 |
+| `record-chain` | 5.1 (4.8 to 5.6) | 5.2 (4.9 to 5.7) |
+
+Over shared memory at 150 us, the idle time is about what the neighbours account for, so the hub's workers are full. The rest is
+then their own copies, posts and wake-ups of neighbours. At 50 us the limit may be the busiest neighbour's one worker, the
+floor's matching or the lock's holder. A graph on one rank would tell, and was run only on a host too crowded to show anything.
+
+The runner reserves no cores by default any more, since [two reserved cores cap tiles](fat-rank.md) at 11 Gbit/s. `loom-fat`, which has
+tiles, takes 1.14 with none and 1.16 with two. But `star-fat` took 2.3 with two, and [solvers gained from them](reserved-cores.md) too.
 
 ## A program's own queue
 
