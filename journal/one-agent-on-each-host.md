@@ -28,6 +28,7 @@ An agent is each rank's parent, and has one link to a supervisor beside the keep
 | How is a hung rank found? | The agent calls its ranks; it reads `/proc` | `/proc`. A call that fails says nothing that the keeper does not know. A rank that hangs without a signal, as in a frozen cgroup, is now replaced only in a job with views |
 | How many agents under Slurm? | One for each node; one for each task | Each task. Slurm then still binds cores, labels output and delivers signals, and `srun`'s options mean what they did |
 | What is a spare under Slurm? | A process that waits in `join`, as before; an idle agent | An idle agent, as a spare host is. A waiting process picks its own rank, so its parent would have to infer whose ending it reports. The price is a cold start, and that a script of stages must be fit for restarts |
+| Who starts the agents of a detached job? | The user's host, which then leaves; the first host | The first host, which simply runs the launcher. It needs ssh keys of its own. But nobody else could start a spare host later, or a host that has come back |
 
 ## What it changed
 

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "landfall/status.hpp"
+#include "launch/detached.hpp"
 #include "launch/local_job.hpp"
 #include "launch/remote_folder.hpp"
 
@@ -24,6 +25,7 @@ inline Options reach_job(const std::string& job_dir) {
     job.hosts_file.clear();
   }
   if (!job.hosts_file.empty() || job.job_dir.empty()) return job;
+  if (launch::is_folder_of_detached(job.job_dir)) job.job_dir = launch::job_dir_in(job.job_dir);
   launch::move_to_network_of(job.job_dir);
   launch::find_remote_job(job);
   return job;

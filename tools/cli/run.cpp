@@ -6,6 +6,7 @@
 #include "bootstrap/launched.hpp"
 #include "cli/commands.hpp"
 #include "launch/agent.hpp"
+#include "launch/detached.hpp"
 #include "launch/job_id.hpp"
 #include "launch/link_rate.hpp"
 #include "launch/local_job.hpp"
@@ -36,6 +37,8 @@ struct RunArguments {
   std::optional<unsigned> fan_out;
   std::string host;
   std::string link_format;
+  bool detach = false;
+  std::string detached_in;
   unsigned restarts_per_task = 0;
 };
 
@@ -70,13 +73,25 @@ launch::Reach reach_of(const RunArguments& arguments) {
   if (remote_start.empty()) throw CLI::ValidationError("--remote-start", "names no command");
   // Another command may do something for each rank, such as making its container.
   const bool is_ssh = std::filesystem::path(remote_start.front()).filename() == "ssh";
-  return {remote_start, arguments.agents.value_or(arguments.fan_out || is_ssh), arguments.fan_out};
+  return {remote_start, arguments.agents.value_or(arguments.fan_out || is_ssh), arguments.fan_out,
+          !arguments.detached_in.empty()};
 }
 
-int run(const RunArguments& arguments) {
+int run(const RunArguments& given) {
+  RunArguments arguments = given;
+  if (!arguments.hosts_file && arguments.ranks == 0) throw CLI::RequiredError("-n");
+  if (!arguments.detached_in.empty()) {
+    arguments.job_dir = launch::job_dir_in(arguments.detached_in);
+    if (arguments.hosts_file) arguments.hosts_file = launch::hosts_file_in(arguments.detached_in);
+  } else if (arguments.detach) {
+    const launch::Command words = launch::own_command_line();
+    return launch::start_detached({{words.begin() + 2, words.end()},
+                                   arguments.job_dir,
+                                   arguments.hosts_file,
+                                   reach_of(arguments).remote_start});
+  }
   const launch::RemoteJobSpec spec = spec_of(arguments);
   if (arguments.hosts_file) return launch::run_remote_job(spec, reach_of(arguments));
-  if (arguments.ranks == 0) throw CLI::RequiredError("-n");
   spec.recovery.check(arguments.ranks);
   launch::LocalJob job({
       .ranks = arguments.ranks,
@@ -157,6 +172,11 @@ void add_launch_options(CLI::App& command, CLI::Option* hosts, RunArguments& arg
       command.add_option("--cores", arguments.cores, "Cores that each rank has to itself")
           ->check(CLI::Range(1U, 1024U));
   hosts->excludes(link, cores);
+  command
+      .add_flag("--detach", arguments.detach,
+                "Return once the job has joined, and leave it to its first host")
+      ->needs("--job-dir");
+  command.add_option(launch::detached_option, arguments.detached_in)->group("");
   for (CLI::Option* option : launch::add_path_options(command, arguments.paths)) {
     hosts->excludes(option);
   }
@@ -199,6 +219,11 @@ void add_run_command(CLI::App& app, std::span<char*> words) {
   CLI::App& command = *app.add_subcommand("run", "Start a program as the ranks of a job");
   add_launch_options(command, add_job_options(command, *arguments), *arguments);
   add_program(command, words, arguments, run)->required();
+
+  CLI::App& attach =
+      *app.add_subcommand("attach", "Print a detached job's output, and exit with its status");
+  attach.add_option("JOB_DIR", arguments->job_dir, "Its folder, or a copy")->required();
+  attach.callback([arguments] { exit_with(launch::attach(arguments->job_dir)); });
 
   CLI::App& agent =
       *app.add_subcommand("agent", "Run this host's ranks of a job. Start it alike on every host");

@@ -14,6 +14,7 @@
 #include "bootstrap/rpc/interfaces.hpp"
 #include "bootstrap/rpc/rpc_loop.hpp"
 #include "bootstrap/secret.hpp"
+#include "launch/detached.hpp"
 #include "launch/host_ranks.hpp"
 #include "launch/remote_start.hpp"
 #include "launch/signal_queue.hpp"
@@ -276,6 +277,7 @@ void serve_launcher() {
   raise_descriptor_limit();
   const auto carrier = std::make_shared<Carrier>(copy_of(STDIN_FILENO), copy_of(STDOUT_FILENO));
   const AgentSetup setup = receive_setup(*carrier);
+  if (setup.errand != AgentSetup::Errand::run_ranks) return attend_to_detached(setup, *carrier);
   checked(::chdir(setup.folder.c_str()), ("enter the working folder " + setup.folder).c_str());
   Agent(setup, setup.is_direct ? carrier : nullptr).run();
 }

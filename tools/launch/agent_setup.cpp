@@ -11,9 +11,10 @@
 
 namespace landfall::launch {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentSetup, command, folder, variables, secret, hosts, job_id,
-                                   supervisor, port, patience, place, attempt, launch, is_direct,
-                                   is_task, remote_start, program, logins)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentSetup, errand, job_dir, record, command, folder, variables,
+                                   secret, hosts, job_id, supervisor, port, patience, place,
+                                   attempt, launch, is_direct, is_task, remote_start, program,
+                                   logins)
 
 namespace {
 

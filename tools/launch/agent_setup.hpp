@@ -13,6 +13,10 @@ namespace landfall::launch {
 /// All that an agent runs and how. It comes from its command line, its standard input or a private
 /// file, and never over its link, so nobody there can make it run anything else.
 struct AgentSetup {
+  /// See launch/detached.hpp for the last two.
+  enum class Errand : std::uint8_t { run_ranks, detach, attach };
+
+  Errand errand = Errand::run_ranks;
   Command command;
   std::string folder;     ///< The working folder.
   Environment variables;  ///< For every rank.
@@ -38,6 +42,10 @@ struct AgentSetup {
   Command remote_start;
   std::string program;              ///< The `landfall` command on the launcher's host.
   std::vector<std::string> logins;  ///< By place. An empty one stands for this host.
+
+  // Of a detached job.
+  std::string job_dir;
+  std::string record;  ///< The text of the file by which `attach` finds it.
 
   [[nodiscard]] std::string encode() const;
   static AgentSetup decode(const std::string& bytes);

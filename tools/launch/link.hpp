@@ -23,6 +23,7 @@ struct Message {
     hello,    ///< The text is a `Hello`. The link goes on over this carrier.
     welcome,  ///< `number` names the launch.
     busy,     ///< Another agent is still heard in that place.
+    file,     ///< Of a detached job's folder. The first line of the text is its name.
     refusal,  ///< The text says why. The agent ends, with its ranks.
 
     // To an agent.
@@ -86,6 +87,7 @@ class Carrier {
   /// Writes what waits, and reads what has come. Returns how many bytes that was.
   std::size_t work(const std::function<void(const Message&)>& on_message,
                    const TextHandler& on_text = {});
+  [[nodiscard]] bool has_unsent() const { return !unsent_.empty(); }
   void close();
   [[nodiscard]] bool is_closed() const { return !input_; }
 

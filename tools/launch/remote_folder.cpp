@@ -15,11 +15,10 @@
 namespace landfall::launch {
 namespace {
 
-// The last has the size, the keeper and the id, one to a line.
-constexpr const char* hosts_name = "hosts";
-constexpr const char* ports_name = "ports";
-constexpr const char* secret_name = "secret";
-constexpr const char* launch_name = "remote-launch";
+constexpr const char* hosts_name = files_of_remote_job[0];
+constexpr const char* ports_name = files_of_remote_job[1];
+constexpr const char* secret_name = files_of_remote_job[2];
+constexpr const char* launch_name = files_of_remote_job[3];
 
 constexpr std::chrono::milliseconds mending_period{500};
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <future>
 #include <memory>
 #include <span>
@@ -12,6 +13,9 @@
 #include "membership/job.hpp"
 
 namespace landfall::launch {
+
+/// The last has the size, the keeper and the id, one to a line.
+inline constexpr std::array files_of_remote_job{"hosts", "ports", "secret", "remote-launch"};
 
 /// The folder, on the launcher's host, by which commands find a job that runs on other hosts.
 class RemoteFolder {

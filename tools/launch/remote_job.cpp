@@ -87,19 +87,6 @@ bootstrap::Endpoints addresses_of(const std::string& host) {
   return listing.endpoints;
 }
 
-/// Each option that the user has set.
-Environment options_for_ranks(Environment environment) {
-  environment.merge(current_environment());
-  std::erase_if(environment, [](const auto& each) { return !each.first.starts_with("LANDFALL_"); });
-  // The agent sets most of these. An inherited one would lead into another job.
-  for (const char* ours : {"PID", "NOTES", "MOVES", "RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST",
-                           "SECRET_FILE", "RANKS_MEET_AT"}) {
-    const auto found = environment.find(std::string("LANDFALL_") + ours);
-    if (found != environment.end()) found->second.clear();
-  }
-  return environment;
-}
-
 /// What follows from the hosts file and the options, and so is the same on every host.
 struct Layout {
   Layout(const RemoteJobSpec& spec, bool shares_agents) : recovery(spec.recovery) {
@@ -185,9 +172,7 @@ int supervise_agents(const RemoteJobSpec& spec, Layout layout, unsigned fan_out)
 /// By this host's own name if the file has that, which spares the name server a question for each
 /// line from each host.
 Agents::Place own_place(const Layout& layout, const std::string& given, const std::string& source) {
-  std::array<char, 256> own{};
-  ::gethostname(own.data(), own.size() - 1);
-  const std::string name = absl::AsciiStrToLower(given.empty() ? own.data() : given);
+  const std::string name = absl::AsciiStrToLower(given.empty() ? own_host() : given);
   const std::vector<std::string>& hosts = layout.hosts;
   for (const std::string& each : {name, given.empty() ? name.substr(0, name.find('.')) : name}) {
     if (const auto found = std::ranges::find(hosts, each); found != hosts.end())
@@ -208,6 +193,18 @@ Agents::Place own_place(const Layout& layout, const std::string& given, const st
 
 }  // namespace
 
+Environment options_for_ranks(Environment environment) {
+  environment.merge(current_environment());
+  std::erase_if(environment, [](const auto& each) { return !each.first.starts_with("LANDFALL_"); });
+  // The agent sets most of these. An inherited one would lead into another job.
+  for (const char* ours : {"PID", "NOTES", "MOVES", "RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST",
+                           "SECRET_FILE", "RANKS_MEET_AT"}) {
+    const auto found = environment.find(std::string("LANDFALL_") + ours);
+    if (found != environment.end()) found->second.clear();
+  }
+  return environment;
+}
+
 Command default_remote_start() {
   // A host that has died never closes or takes a connection. Once ssh has connected, it must not
   // give up before the launcher does.
@@ -227,6 +224,7 @@ int run_remote_job(const RemoteJobSpec& spec, const Reach& reach) {
   Layout layout(spec, reach.shares_agents);
   layout.setup.remote_start = reach.remote_start;
   layout.setup.program = this_program();
+  if (reach.is_on_first_host && reach.shares_agents) layout.setup.logins.front().clear();
   const bool is_large = reach.shares_agents && layout.hosts.size() > most_agents_without_a_tree;
   return supervise_agents(spec, std::move(layout),
                           reach.fan_out.value_or(is_large ? usual_fan_out : 0));

@@ -30,7 +30,11 @@ struct Reach {
   bool shares_agents = true;  ///< Otherwise each rank has one of its own.
   /// As in `Agents::Plan`. Empty: a tree only for a large job.
   std::optional<unsigned> fan_out{};
+  bool is_on_first_host = false;  ///< The launcher then needs no ssh for that one.
 };
+
+/// `environment`, and each LANDFALL_* variable of this process that is an option.
+Environment options_for_ranks(Environment environment);
 
 /// ssh, told to ask for no password and to notice a host that has died.
 Command default_remote_start();

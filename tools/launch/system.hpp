@@ -1,7 +1,9 @@
 #pragma once
 
 #include <sys/resource.h>
+#include <unistd.h>
 
+#include <array>
 #include <cerrno>
 #include <filesystem>
 #include <fstream>
@@ -26,6 +28,12 @@ inline std::string contents_of(const std::filesystem::path& file) {
   std::ostringstream text;
   text << std::ifstream(file, std::ios::binary).rdbuf();
   return std::move(text).str();
+}
+
+inline std::string own_host() {
+  std::array<char, 256> name{};
+  ::gethostname(name.data(), name.size() - 1);
+  return name.data();
 }
 
 /// For a launcher or a keeper, which holds a socket for each rank.
