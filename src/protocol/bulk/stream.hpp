@@ -8,6 +8,7 @@
 #include "protocol/base/connection.hpp"
 #include "protocol/base/operation.hpp"
 #include "protocol/bulk/bulk_host.hpp"
+#include "protocol/bulk/loans.hpp"
 #include "protocol/bulk/urgency.hpp"
 #include "protocol/bulk/window.hpp"
 
@@ -51,6 +52,7 @@ struct Chunk {
   std::uint64_t size = 0;
   Urgency urgency{};
   Window::Flight flight{};
+  Loans::Terms loan{};
   std::uint64_t end_in_stream = 0;  ///< Once its sender has written it.
 
   // Only the stream's own mover touches these, so it needs no lock for them.

@@ -43,7 +43,11 @@ Moved write_run(Connection& connection, const ChunkRun& run, const Report& repor
                      .payload_checksum = chunk->checksum};
     connection.seal(chunk->header);
   }
-  const Moved moved = connection.socket().write(run.unmoved_memory(zeros));
+  const Chunk& first = *run.chunks().front();
+  const auto memory = run.unmoved_memory(zeros);
+  const bool lends = first.loan.may_be_lent && first.payload == Payload::buffer;
+  const Moved moved = lends ? connection.socket().lend(memory.size() > 1 ? memory[0] : iovec{}, memory.back())
+                            : connection.socket().write(memory);
   std::uint64_t left = moved.bytes;
   for (Chunk* chunk : run.chunks()) left -= chunk->advance(left);
   return moved;
@@ -237,12 +241,14 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
     transfer->round = rounds_.enter(transfer->peer, transfer->operation->priority, message_bytes);
   }
   stream.receiver->share.rivals = frame.channel;
-  stream.holding = wire::Holding{frame.patient};
+  stream.holding = static_cast<wire::Holding>(frame.patient & ~wire::may_be_lent);
   Chunk& chunk = stream.chunks.emplace_back();
   chunk.transfer = transfer;
   chunk.header.id = frame.id;
   chunk.offset = frame.tag;
   chunk.size = frame.size;
+  chunk.loan.may_be_lent = (frame.patient & wire::may_be_lent) != 0 && frame.size > 0 &&
+                           transfer != nullptr && transfer->operation->pieces.size() == 1;
   chunk.urgency = {.negated_priority = -std::int64_t{frame.priority},
                    .size_class = std::max<unsigned>(
                        size_class_of(std::max(message_bytes, frame.size)),
@@ -312,7 +318,9 @@ bool Supplier::write_some(LoopIndex loop) {
     return true;
   }
 
-  const ChunkRun run(stream.chunks, stream.written, stream.admitted);
+  const bool goes_alone = stream.chunks[stream.written].loan.may_be_lent;
+  const ChunkRun run(stream.chunks, stream.written,
+                     goes_alone ? stream.written + 1 : stream.admitted);
   if (!check_pages(stream, run)) return true;
   tune(stream, now);
   const std::uint16_t flows =
