@@ -93,6 +93,7 @@ class Puller {
     Source* source = nullptr;
     const void* link = nullptr;  ///< The same in streams that take the same route.
     std::uint64_t outstanding_bytes = 0;
+    Urgency laxest{};                 ///< Of its chunks since it last had none.
     std::vector<wire::Frame> grants;  ///< Until a flush, since its connection may be in use.
     Use lately{};                     ///< Since streams were last compared.
     Time opened_at{};                 ///< On the StallJudge's clock.

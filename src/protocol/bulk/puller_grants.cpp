@@ -112,18 +112,19 @@ Puller::PullStream& Puller::choose_stream(Source& source, Urgency urgency) {
   constexpr std::ptrdiff_t most_chunks_compared = 64;
   const auto cost = [&](std::size_t index) {
     const PullStream& stream = *source.streams[index];
-    const auto latest = std::min<std::ptrdiff_t>(std::ssize(stream.chunks), most_chunks_compared);
+    // Other movers have those chunks in their caches, and wait for the lock meanwhile.
+    const auto latest = std::min(std::ssize(stream.chunks),
+                                 urgency.outranks(stream.laxest) ? most_chunks_compared : 0);
     const auto lesser_chunks =
         std::count_if(stream.chunks.end() - latest, stream.chunks.end(),
                       [&](const Chunk& chunk) { return urgency.outranks(chunk.urgency); });
     return std::tuple(!stream.takes_grants(), stream.is_slow, lesser_chunks,
                       index >= source.share.flows, stream.outstanding_bytes);
   };
-  std::size_t best = 0;
-  for (std::size_t index = 1; index < source.streams.size(); ++index) {
-    if (cost(index) < cost(best)) best = index;
-  }
-  return *source.streams[best];
+  auto best = std::pair(cost(0), std::size_t{0});
+  for (std::size_t index = 1; index < source.streams.size(); ++index)
+    best = std::min(best, std::pair(cost(index), index));
+  return *source.streams[best.second];
 }
 
 void Puller::grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, Time now) {
@@ -135,6 +136,7 @@ void Puller::grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, 
   const std::uint64_t size = last ? range.size : usual;
 
   PullStream& stream = choose_stream(source, pull.urgency);
+  stream.laxest = stream.chunks.empty() ? pull.urgency : std::max(stream.laxest, pull.urgency);
   if (stream.chunks.empty()) {
     stream.quiet_ticks = 0;
     stream.first_chunk_due_since = now;
