@@ -63,7 +63,6 @@ std::optional<Lender::Pipe> Lender::take_pipe() {
   std::array<int, 2> ends{};
   if (!drain_ || pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return std::nullopt;
   --unopened_;
-  if (const char* size = getenv("SW_PIPE")) fcntl(ends[0], F_SETPIPE_SZ, atoi(size) == 1 ? 256 << 10 : atoi(size));
   return Pipe{.out = os::Descriptor(ends[0]), .in = os::Descriptor(ends[1])};
 }
 

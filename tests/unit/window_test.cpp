@@ -239,6 +239,20 @@ TEST(Window, FetchesABlockOverALongPathInOneRoundTripOnceAFewHavePassed) {
   EXPECT_LT(took, 2 * round_trip);  // Half of one is for the announcement.
 }
 
+/// The dial and the grant take 3.5, and TCP's slow start 4 to 6.
+TEST(Window, AddsFewRoundTripsToTheFirstTilesOnALongPath) {
+  constexpr std::uint64_t bytes = 8 * mib;
+  for (const auto& [round_trip, first, second] : {std::tuple(2ms, 11, 2), {10ms, 13, 3}}) {
+    BulkStar star(2, {.round_trip = round_trip});
+    for (const int most : {first, second}) {
+      star.start(1, 0, bytes);
+      EXPECT_LT(seconds(star.finish() - round_trip / 2) - seconds_on_link(star, bytes),
+                most * seconds(round_trip));
+      star.run_for(round_trip);
+    }
+  }
+}
+
 TEST(Window, KeepsEveryLinkBusyInAnAllToAllWhateverTheOrderOfPosting) {
   constexpr Rank ranks = 16;
   BulkStar star(ranks, {.link_rate = 2e9});

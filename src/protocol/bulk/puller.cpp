@@ -248,6 +248,7 @@ void Puller::take_chunk(PullStream& stream, Time now) {
   if (pull.is_postponed && !pull.resting.is_linked()) resting_.push_back(pull);
 
   stream.trickles = false;
+  stream.carried_bytes += chunk.size;
   stream.lately.bytes += chunk.size;
   stream.lately.waited += now - std::exchange(stream.first_chunk_due_since, now);
   stream.outstanding_bytes -= chunk.size;

@@ -93,6 +93,7 @@ class Puller {
     Source* source = nullptr;
     const void* link = nullptr;  ///< The same in streams that take the same route.
     std::uint64_t outstanding_bytes = 0;
+    std::uint64_t carried_bytes = 0;
     Urgency laxest{};                 ///< Of its chunks since it last had none.
     std::vector<wire::Frame> grants;  ///< Until a flush, since its connection may be in use.
     Use lately{};                     ///< Since streams were last compared.
@@ -218,7 +219,7 @@ class Puller {
   void grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, Time now);
   [[nodiscard]] bool outranks_all_in_flight(const Pull& pull) const;
   [[nodiscard]] std::uint32_t rivals_of(const Source& source, Urgency urgency) const;
-  PullStream& choose_stream(Source& source, Urgency urgency);
+  PullStream& choose_stream(Source& source, Urgency urgency, std::uint64_t bytes);
 
   const Config& config_;
   BulkHost& host_;

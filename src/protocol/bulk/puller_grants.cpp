@@ -108,8 +108,15 @@ std::uint32_t Puller::rivals_of(const Source& source, Urgency urgency) const {
 }
 
 /// A stream beyond those that the rate needs is used only to get past something less urgent.
-Puller::PullStream& Puller::choose_stream(Source& source, Urgency urgency) {
+Puller::PullStream& Puller::choose_stream(Source& source, Urgency urgency, std::uint64_t bytes) {
   constexpr std::ptrdiff_t most_chunks_compared = 64;
+  // In TCP's slow start, a stream carries about as much in a round trip as it has so far.
+  const std::uint64_t warm_bytes =
+      std::min(window_.wire_limit_bytes(source.share), wire::long_chunk_bytes);
+  const auto round_trips_on = [&](const PullStream& stream) {
+    return static_cast<double>(stream.outstanding_bytes + bytes) /
+           static_cast<double>(std::min(config_.min_window_bytes + stream.carried_bytes, warm_bytes));
+  };
   const auto cost = [&](std::size_t index) {
     const PullStream& stream = *source.streams[index];
     // Other movers have those chunks in their caches, and wait for the lock meanwhile.
@@ -119,7 +126,7 @@ Puller::PullStream& Puller::choose_stream(Source& source, Urgency urgency) {
         std::count_if(stream.chunks.end() - latest, stream.chunks.end(),
                       [&](const Chunk& chunk) { return urgency.outranks(chunk.urgency); });
     return std::tuple(!stream.takes_grants(), stream.is_slow, lesser_chunks,
-                      index >= source.share.flows, stream.outstanding_bytes);
+                      index >= source.share.flows, round_trips_on(stream));
   };
   auto best = std::pair(cost(0), std::size_t{0});
   for (std::size_t index = 1; index < source.streams.size(); ++index)
@@ -135,7 +142,7 @@ void Puller::grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, 
   const bool last = range.size <= std::min(usual + usual / 2, window_.longest_chunk_bytes());
   const std::uint64_t size = last ? range.size : usual;
 
-  PullStream& stream = choose_stream(source, pull.urgency);
+  PullStream& stream = choose_stream(source, pull.urgency, size);
   stream.laxest = stream.chunks.empty() ? pull.urgency : std::max(stream.laxest, pull.urgency);
   if (stream.chunks.empty()) {
     stream.quiet_ticks = 0;
@@ -148,7 +155,7 @@ void Puller::grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, 
   chunk.size = size;
   chunk.urgency = pull.urgency;
   // The last window of a message is copied, so that its chunks vouch for the rest at no cost.
-  chunk.loan = pull.loans.terms(!getenv("SW_NOLEND") && size >= config_.min_window_bytes && !pull.operation->is_bundle &&
+  chunk.loan = pull.loans.terms(size >= config_.min_window_bytes && !pull.operation->is_bundle &&
                                 range.size > 3 * size + window_.window_bytes(source.share));
   window_.issue(chunk.flight, source.share, size, now);
   stream.outstanding_bytes += size;

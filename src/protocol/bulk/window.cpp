@@ -92,8 +92,11 @@ Duration Window::window_time() const {
   return 3 * usual_wire_time_ / 2 + (is_late ? late_window_slack : slack);
 }
 
+/// The first rates of a long path are those of a slow start, which a limit would only prolong.
 std::uint64_t Window::wire_limit_bytes(const Share& share) const {
-  return bytes_in(wire_time(share));
+  const bool is_starting = share.round_trip > shortest_long_round_trip &&
+                           arrived_bytes_ < 4 * window_bytes(share);
+  return std::max(bytes_in(wire_time(share)), is_starting ? window_bytes(share) : 0);
 }
 
 std::uint64_t Window::peers(const Share& share) const {
