@@ -15,5 +15,7 @@ inline constexpr std::uint16_t may_be_lent = 1 << 15;
 
 /// Set in a chunk's `patient` if its sender's movers have been waiting for cores.
 inline constexpr std::uint16_t crowded_sender = 1 << 15;
+/// Set there if other receivers want chunks too, however much less urgently.
+inline constexpr std::uint16_t shared_sender = 1 << 14;
 
 }  // namespace landfall::wire

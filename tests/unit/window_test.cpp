@@ -151,6 +151,14 @@ TEST(Window, FillsALinkWithAShortQueueWhileThreadsWaitForCores) {
   EXPECT_LT(hub.queue_delay(0.99), 300us);
 }
 
+/// The most urgent receiver has no rival, and yet its stream is not alone on the link.
+TEST(Window, KeepsItsOrderThoughTheThreadsOfASenderWithManyReceiversWaitForCores) {
+  Hub hub(Way::out, 7, {.without_a_core = 1ms});
+  EXPECT_GT(hub.measure(), 0.95);
+  EXPECT_LT(hub.queue_delay(0.99), 250us);
+  EXPECT_GT(hub.urgent_part(), 0.9);
+}
+
 TEST(Window, FillsTheLinkOfASenderWhoseReceiversQueueThoughItWakesSlowly) {
   Hub hub(Way::out, 7, {.wake_up_time = 250us});
   EXPECT_GT(hub.measure(), 0.95);

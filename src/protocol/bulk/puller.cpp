@@ -226,10 +226,11 @@ void Puller::take_chunk(PullStream& stream, Time now) {
     window_.note_wait(source.share, std::chrono::microseconds(chunk.header.priority), now);
   }
 
+  const std::uint16_t report = chunk.header.patient;
   window_.note_rivals(source.share, chunk.header.extra,
-                      chunk.header.patient & ~wire::crowded_sender);
-  const bool is_sender_crowded = (chunk.header.patient & wire::crowded_sender) != 0;
-  window_.note_crowding(source.share, is_sender_crowded || host_.is_crowded(now), now);
+                      report & ~(wire::crowded_sender | wire::shared_sender));
+  const bool is_crowded = (report & wire::crowded_sender) != 0 || host_.is_crowded(now);
+  window_.note_crowding(source.share, is_crowded && (report & wire::shared_sender) == 0, now);
 
   if (is_spoilt(chunk)) {
     pull.loans.note_spoilt();

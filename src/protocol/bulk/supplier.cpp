@@ -23,6 +23,7 @@ struct Report {
   std::uint32_t rivals = 0;
   std::uint16_t flows = 0;
   bool is_crowded = false;
+  bool is_shared = false;
 };
 
 /// Checksums each new chunk, which also brings it into cache for the kernel's copy.
@@ -33,7 +34,7 @@ Moved write_run(Connection& connection, const ChunkRun& run, const Report& repor
     chunk->header = {.type = wire::FrameType::chunk,
                      .code = chunk->header.code,
                      .patient = static_cast<std::uint16_t>(
-                         report.flows | (report.is_crowded ? wire::crowded_sender : 0)),
+                         report.flows | (report.is_crowded ? wire::crowded_sender : 0) | (report.is_shared ? wire::shared_sender : 0)),
                      .channel = static_cast<std::uint32_t>(report.round_trip / 1us),
                      .tag = chunk->offset,
                      .id = chunk->header.id,
@@ -331,7 +332,8 @@ bool Supplier::write_some(LoopIndex loop) {
                       .wait = is_alone ? stream.wait : Duration{},
                       .rivals = rivals_of(stream),
                       .flows = flows,
-                      .is_crowded = host_.is_crowded(now)};
+                      .is_crowded = host_.is_crowded(now),
+ .is_shared = !is_alone || !waits_only(stream.peer)};
   const Moved moved = move_unlocked(host_, stream, stream.written + run.chunks().size(),
                                     [&] { return write_run(*stream.connection, run, report); });
   note_written(stream, moved.bytes, now);

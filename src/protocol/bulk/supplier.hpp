@@ -112,6 +112,8 @@ class Supplier {
   void find_delivered_chunks(Time now);
   [[nodiscard]] bool overtakes_all(const SupplyStream& stream) const;
   [[nodiscard]] std::uint32_t rivals_of(const SupplyStream& stream) const;
+  /// Whether no other receiver's grant waits for the window.
+  [[nodiscard]] bool waits_only(Rank peer) const;
   [[nodiscard]] std::uint64_t busy_receivers() const;
   void admit_chunk(SupplyStream& stream, Time now, LoopIndex caller);
   [[nodiscard]] Time yields_until(const SupplyStream& stream) const;

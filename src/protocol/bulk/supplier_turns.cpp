@@ -63,6 +63,11 @@ Supplier::SupplyStream* Supplier::choose_waiting(bool is_alone) {
   return found == waiting_by_urgency_.end() ? nullptr : &*found;
 }
 
+bool Supplier::waits_only(Rank peer) const {
+  return std::ranges::all_of(waiting_,
+                             [peer](const SupplyStream& stream) { return stream.peer == peer; });
+}
+
 std::uint64_t Supplier::busy_receivers() const {
   PeerCount receivers;
   for (const SupplyStream& stream : waiting_) {
@@ -81,11 +86,8 @@ Time Supplier::admit_waiting(Time now, LoopIndex caller) {
       admit_chunk(most_urgent, now, caller);
       continue;
     }
-    const bool is_alone = std::ranges::all_of(waiting_, [this](const SupplyStream& stream) {
-      return stream.peer == waiting_.front().peer;
-    });
     // A lone receiver's own window already bounds the queue.
-    const bool alone = is_alone && window_.is_used_only_by(most_urgent.receiver->share);
+    const bool alone = waits_only(most_urgent.peer) && window_.is_used_only_by(most_urgent.receiver->share);
     SupplyStream* const best = choose_waiting(alone);
     if (best == nullptr) return window_.deadline();
     const bool is_short =
