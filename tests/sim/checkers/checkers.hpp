@@ -23,6 +23,7 @@ void check_timing(const History& history, Verdict& verdict);
 void check_detours(const History& history, Verdict& verdict);
 /// Whether a rank that is in session with its process has revoked its channel.
 bool is_revoked(const History& history, const Record& record);
+inline constexpr const char* has_a_taker = "has a receive waiting for it";
 /// Why a pending operation cannot be left waiting, or null.
 const char* reason_to_end(const History& history, const Record& record);
 /// The first thing that has yet to happen, and must if no fault is in force and applications hold

@@ -64,7 +64,7 @@ const char* reason_to_end(const History& history, const Record& record) {
   const bool has_taker = std::ranges::any_of(
       history.peer_of(life, record.peer()).records,
       [&](const Record* taker) { return !taker->done && taker->covers(record); });
-  return has_taker ? "has a receive waiting for it" : nullptr;
+  return has_taker ? has_a_taker : nullptr;
 }
 
 void check_nothing_is_owed(const History& history, Verdict& verdict) {

@@ -1,6 +1,7 @@
 #include "tests/sim/checkers/stalls.hpp"
 
 #include <algorithm>
+#include <optional>
 
 #include "tests/sim/checkers/checkers.hpp"
 #include "tests/sim/checkers/faults.hpp"
@@ -29,6 +30,18 @@ Time last_healing(const FaultIndex::Faults& faults, Time now) {
   return last;
 }
 
+/// A receive from several sources that went on to get another's message never waited for this one.
+Time first_awaited(const Record& send, const Life& receiver) {
+  std::optional<Time> first;
+  for (const Record* taker : receiver.records) {
+    const bool took_another = taker->is_receive() && taker->succeeded() &&
+                              taker->result.peer != send.life->rank;
+    if (taker->covers(send) && !took_another)
+      first = std::min(first.value_or(never), taker->posted.time);
+  }
+  return first.value_or(Time{});
+}
+
 }  // namespace
 
 void StallWatch::look(History& history, Time now) {
@@ -47,10 +60,12 @@ void StallWatch::look(History& history, Time now) {
     const Life& peer = history.peer_of(life, record.peer());
     // A replacement that is still in `join` keeps its `readmit` waiting, and says so.
     if (record.kind == Record::Kind::readmit && peer.joined.time > now - promise) continue;
+    const bool only_has_a_taker = std::string_view(reason) == has_a_taker;
+    const Time awaited_since = only_has_a_taker ? first_awaited(record, peer) : Time{};
     const FaultIndex::Faults of_pair = faults.between(life, peer);
     for (const Fault* fault : of_pair) {
       const Time since =
-          std::max({owed_since, last_progress(record), fault->start, last_healing(of_pair, now)});
+          std::max({owed_since, awaited_since, last_progress(record), fault->start, last_healing(of_pair, now)});
       if (fault->end < now || fault->kind == Fault::Kind::stalled_writer ||
           faults.time_awake(life, since, now) <= history.scaled_for(life.rank, promise)) {
         continue;
