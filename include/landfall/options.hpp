@@ -60,7 +60,7 @@ struct LANDFALL_API Options {
   /// `join` refuses too few to notice failures in time, and says how many the job needs.
   std::uint32_t max_sockets = 0;
 
-  /// One for records and the rest for tiles, 2 to 16. 0: from 2 to 5, by the number of cores.
+  /// One for records and the rest for tiles, 2 to 16. 0: by the number of cores.
   std::uint32_t progress_threads = 0;
   /// Cores to pin the progress threads to, in turn. Empty: no pinning.
   std::vector<unsigned> progress_cores{};
