@@ -1,0 +1,23 @@
+# Lending a tile's pages
+
+## The problem
+
+Tiles at 10 Gbit/s each way cost 1.0 core, and bare TCP with checksums 0.7. The sender's copy, and the pages that the kernel clears for it, are the
+only part that can go. [Splicing was tried before](copying-tiles.md), and left out because the kernel keeps the pages after a send has failed.
+
+## Making it safe
+
+| Option | Verdict |
+|---|---|
+| Trust the checksum, which is taken before the pages are lent | No. Blocks that end in their own CRC32C all have the same one, so a reused buffer can pass |
+| Reset the socket, and then complete the send | No. On one host the pages sit in the receiver's queue, which can still be read |
+| Complete a failed send only when the kernel has let go | No. A stopped receiver would hold up the error for ever |
+| A question to the sender after each tile | Safe, but each tile ends a round trip and a window later |
+| **Later chunks vouch for earlier ones** | Kept. A chunk with data proves that the send was pending when its grant was written |
+
+So the last window of a tile is copied, and a tile of under about 3 MB gains nothing. `LateLoan` changes a lent page without changing its checksum,
+and fails if the receiver does not insist on the proof.
+
+Pipes belong to the node, and are empty between calls. One for each socket would triple the descriptors. Larger pipes would draw on
+`fs.pipe-user-pages-soft`, beyond which all of the user's new pipes shrink to two pages.
+
