@@ -20,7 +20,9 @@ class Loans {
     std::uint32_t vouches_for = 0;
   };
 
-  [[nodiscard]] Terms terms(bool would_lend) const { return {would_lend && !has_spoilt_, arrived_}; }
+  [[nodiscard]] Terms terms(bool would_lend) const {
+    return {would_lend && !has_spoilt_, arrived_};
+  }
   void note_delivery(Terms terms) {
     vouched_ = std::max(vouched_, terms.vouches_for);
     if (terms.may_be_lent) ++arrived_;

@@ -115,7 +115,8 @@ Puller::PullStream& Puller::choose_stream(Source& source, Urgency urgency, std::
       std::min(window_.wire_limit_bytes(source.share), wire::long_chunk_bytes);
   const auto round_trips_on = [&](const PullStream& stream) {
     return static_cast<double>(stream.outstanding_bytes + bytes) /
-           static_cast<double>(std::min(config_.min_window_bytes + stream.carried_bytes, warm_bytes));
+           static_cast<double>(
+               std::min(config_.min_window_bytes + stream.carried_bytes, warm_bytes));
   };
   const auto cost = [&](std::size_t index) {
     const PullStream& stream = *source.streams[index];

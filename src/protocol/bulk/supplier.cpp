@@ -34,7 +34,8 @@ Moved write_run(Connection& connection, const ChunkRun& run, const Report& repor
     chunk->header = {.type = wire::FrameType::chunk,
                      .code = chunk->header.code,
                      .patient = static_cast<std::uint16_t>(
-                         report.flows | (report.is_crowded ? wire::crowded_sender : 0) | (report.is_shared ? wire::shared_sender : 0)),
+                         report.flows | (report.is_crowded ? wire::crowded_sender : 0) |
+                         (report.is_shared ? wire::shared_sender : 0)),
                      .channel = static_cast<std::uint32_t>(report.round_trip / 1us),
                      .tag = chunk->offset,
                      .id = chunk->header.id,
@@ -47,8 +48,9 @@ Moved write_run(Connection& connection, const ChunkRun& run, const Report& repor
   const Chunk& first = *run.chunks().front();
   const auto memory = run.unmoved_memory(zeros);
   const bool lends = first.loan.may_be_lent && first.payload == Payload::buffer;
-  const Moved moved = lends ? connection.socket().lend(memory.size() > 1 ? memory[0] : iovec{}, memory.back())
-                            : connection.socket().write(memory);
+  const Moved moved =
+      lends ? connection.socket().lend(memory.size() > 1 ? memory[0] : iovec{}, memory.back())
+            : connection.socket().write(memory);
   std::uint64_t left = moved.bytes;
   for (Chunk* chunk : run.chunks()) left -= chunk->advance(left);
   return moved;
@@ -333,7 +335,7 @@ bool Supplier::write_some(LoopIndex loop) {
                       .rivals = rivals_of(stream),
                       .flows = flows,
                       .is_crowded = host_.is_crowded(now),
- .is_shared = !is_alone || !waits_only(stream.peer)};
+                      .is_shared = !is_alone || !waits_only(stream.peer)};
   const Moved moved = move_unlocked(host_, stream, stream.written + run.chunks().size(),
                                     [&] { return write_run(*stream.connection, run, report); });
   note_written(stream, moved.bytes, now);

@@ -87,7 +87,8 @@ Time Supplier::admit_waiting(Time now, LoopIndex caller) {
       continue;
     }
     // A lone receiver's own window already bounds the queue.
-    const bool alone = waits_only(most_urgent.peer) && window_.is_used_only_by(most_urgent.receiver->share);
+    const bool alone =
+        waits_only(most_urgent.peer) && window_.is_used_only_by(most_urgent.receiver->share);
     SupplyStream* const best = choose_waiting(alone);
     if (best == nullptr) return window_.deadline();
     const bool is_short =

@@ -94,8 +94,8 @@ Duration Window::window_time() const {
 
 /// The first rates of a long path are those of a slow start, which a limit would only prolong.
 std::uint64_t Window::wire_limit_bytes(const Share& share) const {
-  const bool is_starting = share.round_trip > shortest_long_round_trip &&
-                           arrived_bytes_ < 4 * window_bytes(share);
+  const bool is_starting =
+      share.round_trip > shortest_long_round_trip && arrived_bytes_ < 4 * window_bytes(share);
   return std::max(bytes_in(wire_time(share)), is_starting ? window_bytes(share) : 0);
 }
 

@@ -34,8 +34,8 @@ Time last_healing(const FaultIndex::Faults& faults, Time now) {
 Time first_awaited(const Record& send, const Life& receiver) {
   std::optional<Time> first;
   for (const Record* taker : receiver.records) {
-    const bool took_another = taker->is_receive() && taker->succeeded() &&
-                              taker->result.peer != send.life->rank;
+    const bool took_another =
+        taker->is_receive() && taker->succeeded() && taker->result.peer != send.life->rank;
     if (taker->covers(send) && !took_another)
       first = std::min(first.value_or(never), taker->posted.time);
   }
@@ -64,8 +64,8 @@ void StallWatch::look(History& history, Time now) {
     const Time awaited_since = only_has_a_taker ? first_awaited(record, peer) : Time{};
     const FaultIndex::Faults of_pair = faults.between(life, peer);
     for (const Fault* fault : of_pair) {
-      const Time since =
-          std::max({owed_since, awaited_since, last_progress(record), fault->start, last_healing(of_pair, now)});
+      const Time since = std::max({owed_since, awaited_since, last_progress(record), fault->start,
+                                   last_healing(of_pair, now)});
       if (fault->end < now || fault->kind == Fault::Kind::stalled_writer ||
           faults.time_awake(life, since, now) <= history.scaled_for(life.rank, promise)) {
         continue;
