@@ -40,6 +40,8 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [What tiles cost a busy rank](what-tiles-cost-a-busy-rank.md)
 - [A sender with many receivers](a-sender-with-many-receivers.md)
 - [What is left in `bulk`, `tiles` and `shallow-port`](what-is-left-for-tiles.md)
+- [Lending a tile's pages](lent-pages.md)
+- [Where graphs wait for tiles](walking-the-paths-of-tiles.md)
 - [Several interfaces](several-interfaces.md)
 - [A store of blocks that relay themselves](store.md)
 - [Graphs that are bound by a hub's tiles](hub-graphs.md)
