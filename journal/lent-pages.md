@@ -21,3 +21,18 @@ and fails if the receiver does not insist on the proof.
 Pipes belong to the node, and are empty between calls. One for each socket would triple the descriptors. Larger pipes would draw on
 `fs.pipe-user-pages-soft`, beyond which all of the user's new pipes shrink to two pages.
 
+## What it gains
+
+Little, on links that are emulated. These are from a busy host of 32 EPYC cores with Linux 7.3, over 12 runs each in a balanced design. A cell is what
+copying adds, in per cent, with its standard error.
+
+| | Rate | Sender's progress cores | Receiver's |
+|---|---|---|---|
+| `bulk 64m` | -7 (8) | +1 (4) | -14 (4) |
+| `tiles 1x10g` | -1 (1) | +7 (2) | -11 (5) |
+
+On a quiet host it changed [no graph](walking-the-paths-of-tiles.md#each-switch-by-itself). A pipe of 256 KiB was no better than the usual 64.
+
+In a profile of `1x10g`, the sender's movers spent 12% in their own code and the checksum, 4% in `vmsplice`, and two thirds in `splice` and the emulated link
+that runs within it, much of that on the shaper's timers. The receiver now copies from memory that is cold. A real card has neither cost, and was not measured.
+So the target of 0.75 cores is missed.
