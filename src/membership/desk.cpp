@@ -58,14 +58,13 @@ Reply Desk::take(const request::Read& read, Clock::time_point now) {
   std::string entries;
   for (const Entry& entry : log_.storage().read(read.from)) entries += encode(entry);
   if (!entries.empty()) log_.refresh();
-  return reply::Entries{std::move(entries), following(now)};
+  return reply::Entries{std::move(entries), following()};
 }
 
 Reply Desk::take(const request::Inquire& inquiry, Clock::time_point now) {
   const Seat* const seat = seat_for(inquiry.run);
   Backing backing = seat != nullptr ? seat->mandate.backing(now) : Backing{.changes = 0};
-  backing.dead_holders = seat != nullptr ? seat->mandate.dead_holders() : 0;
-  backing.following = following(now);
+  backing.following = following();
   return backing;
 }
 
@@ -109,11 +108,10 @@ Reply Desk::take(request::Report report, Clock::time_point now) {
   return update_for(report, *seat, now);
 }
 
-reply::Update Desk::update_for(const request::Report& report, Seat& seat, Clock::time_point now) {
-  seat.mandate.note_told(report.sender);
+reply::Update Desk::update_for(const request::Report& report, const Seat& seat, Clock::time_point now) const {
   const Job& job = seat.arbiter.job();
   reply::Update update{.keeper = identity_,
-                       .word = seat.mandate.word(),
+                       .word = seat.mandate.word(), .following = seat.mandate.following(),
                        .entries = job.transcript().bytes_from(report.length)};
   if (seat.arbiter.is_view_over()) update.ended_view = job.view().number;
   const auto since = seat.mandate.answered_since();
@@ -131,23 +129,8 @@ void Desk::note_stranger(Clock::time_point now) {
   constexpr auto time_to_catch_up = 3s;
   const bool has_grown = std::exchange(length_at_strangers_, log_.length()) != log_.length();
   if (has_grown || !strangers_since_) strangers_since_ = now;
-  is_obsolete_ = now - *strangers_since_ > time_to_catch_up && following(now) == 0 && !log_.abort();
-}
-
-reply::Notice Desk::notice(const wire::Run& run) const {
-  using enum reply::Notice::Standing;
-  const auto seat = seats_.find(run);
-  if (seat == seats_.end() || !seat->second.mandate.was_sure()) return {identity_, never_sure};
-  if (!seat->second.mandate.is_sure()) return {identity_, sure_no_longer};
-  // The ranks that remain have all else that is settled.
-  const Job& job = seat->second.arbiter.job();
-  const std::uint64_t length = job.length_at_last_change();
-  return {identity_,
-          sure,
-          length,
-          job.transcript().digest(length),
-          seat->second.mandate.spared_host(),
-          static_cast<Rank>(job.holders().size())};
+  const bool is_heard = std::ranges::any_of(seats_, [](const auto& each) { return each.second.mandate.hears_anybody(); });
+  is_obsolete_ = now - *strangers_since_ > time_to_catch_up && !is_heard && !log_.abort();
 }
 
 /// Others write to a job folder too, so it may fail.
@@ -263,13 +246,12 @@ void Desk::decide(Clock::time_point now) {
   });
   for (auto& each : seats_) {
     Seat& seat = each.second;
-    seat.mandate.count_answers(now);
     const auto next_entry = [&]() -> std::optional<Entry> {
-      seat.mandate.review();
+      seat.mandate.review(now);
       if (auto abort = due_abort(seat)) {
         if (abort->members[0].is_vacancy() || seat.mandate.admit(*abort, now)) return abort;
       }
-      if (!seat.mandate.is_sure()) return seat.mandate.retirement_of_the_excused();
+      if (!seat.mandate.is_sure()) return std::nullopt;
       return seat.mandate.permit(seat.arbiter.decide(now, wait), now);
     };
     const std::uint64_t round = seat.arbiter.round();
@@ -294,21 +276,14 @@ void Desk::note_call(const wire::Member& process, CallResult result, Clock::time
   if (result == CallResult::running) seat->arbiter.note_answer(process, now);
 }
 
-bool Desk::is_followed(Clock::time_point now) const {
-  return std::ranges::any_of(
-      seats_, [now](const auto& seat) { return seat.second.mandate.is_followed(now); });
-}
-
-std::uint32_t Desk::following(Clock::time_point now) const {
-  if (settings_.is_launchers) return full_following;
-  std::size_t heard = 0;
+std::uint64_t Desk::following() const {
+  std::uint64_t most = settings_.is_launchers ? full_following : 0;
   for (const Job& job : log_.newest_jobs()) {
     const auto seat = seats_.find(job.run());
-    if (seat == seats_.end()) continue;
-    if (seat->second.mandate.is_followed(now)) return full_following;
-    heard += seat->second.mandate.heard_ranks(now);
+    if (seat != seats_.end())
+      most = std::max(most, seat->second.mandate.following());
   }
-  return static_cast<std::uint32_t>(heard);
+  return most;
 }
 
 bool Desk::may_announce(const Job& job) const {

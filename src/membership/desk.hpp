@@ -39,11 +39,10 @@ class Desk {
   [[nodiscard]] std::vector<wire::Member> doubts(Clock::time_point now) const;
   void note_call(const wire::Member& process, CallResult result, Clock::time_point now);
 
-  [[nodiscard]] reply::Notice notice(const wire::Run& run) const;
   /// It rises whenever the ranks have something new to hear.
   [[nodiscard]] std::uint64_t news() const { return log_.length() + turns_of_events_; }
-  /// By the ranks of any job.
-  [[nodiscard]] bool is_followed(Clock::time_point now) const;
+  /// Among the ranks of any job. See `full_following`.
+  [[nodiscard]] std::uint64_t following() const;
   /// Whether the only ranks that have called for some time have a log that differs from this one.
   [[nodiscard]] bool is_obsolete() const { return is_obsolete_; }
   [[nodiscard]] bool may_announce(const Job& job) const;
@@ -74,16 +73,14 @@ class Desk {
   Reply take(const request::Inquire& inquiry, Clock::time_point now);
   Reply take(const request::Ends& ends, Clock::time_point now);
   Reply take(const request::Census& census, Clock::time_point now);
-  /// These are about the line, and so for the switchboard.
+  /// That is about the line, and so for the switchboard.
   static Reply take(const request::Vigil&, Clock::time_point) { return reply::Receipt{true}; }
-  static Reply take(const request::Watch&, Clock::time_point) { return reply::Receipt{true}; }
-  reply::Update update_for(const request::Report& report, Seat& seat, Clock::time_point now);
+  reply::Update update_for(const request::Report& report, const Seat& seat, Clock::time_point now) const;
   void note_stranger(Clock::time_point now);
   void take_offer(const Entry& entry, Clock::time_point now);
   bool store(const Entry& entry);
   void declare_dead(const wire::Member& process, bool is_excused);
   [[nodiscard]] std::optional<Entry> due_abort(const Seat& seat) const;
-  [[nodiscard]] std::uint32_t following(Clock::time_point now) const;
   /// Runs `step`, and counts any change that it makes to what the ranks are told.
   template <typename Step>
   auto watching(const Mandate& mandate, Step step);

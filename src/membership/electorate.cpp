@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <array>
+#include <set>
+
 namespace landfall::membership {
 
 wire::Majority count_side(const Job& job, absl::FunctionRef<Stance(const wire::Member&)> stance_of,
@@ -25,6 +28,31 @@ wire::Majority count_side(const Job& job, absl::FunctionRef<Stance(const wire::M
   for (const Stance& stance : counted)
     stance.kind == Kind::with_us ? count.add_heard(stance.at) : count.add_unheard();
   return count;
+}
+
+bool carries(const Job& job, std::uint64_t first, std::uint64_t last,
+             absl::FunctionRef<Vote(const wire::Member&)> vote_of, wire::Majority::Tie tie) {
+  std::array<std::int64_t, 4> votes{};
+  std::set<std::uint64_t> closed;
+  const auto count = [&](const wire::Member& process, int sign) {
+    if (!process.is_vacancy() && !closed.contains(process.life))
+      votes[static_cast<std::size_t>(vote_of(process))] += sign;
+  };
+  for (Rank rank = 0; rank < job.size(); ++rank) {
+    if (job.is_held(rank)) count(job.roster()[rank], 1);
+  }
+  // It undoes the changes one by one.
+  for (std::uint64_t point = job.changes();; --point) {
+    const auto [in_favour, abstaining, against, none] = votes;
+    const std::int64_t lead = in_favour - abstaining - against;
+    if (point <= last && against > 0 && lead < (tie == wire::Majority::Tie::wins ? 0 : 1))
+      return false;
+    if (point <= first) return true;
+    const Change& change = job.changes_since(point - 1).front();
+    if (change.has_closed) closed.insert(change.gone.life);
+    count(change.come, -1);
+    count(change.gone, 1);
+  }
 }
 
 std::string explain_minority(const wire::Majority& count) {

@@ -37,6 +37,19 @@ enum class Whereabouts : std::uint8_t {
 wire::Majority count_side(const Job& job, absl::FunctionRef<Stance(const wire::Member&)> stance_of,
                           Whereabouts whereabouts = Whereabouts::with_the_keeper);
 
+/// Of a process, on whether a keeper may take over, or has its changes backed.
+enum class Vote : std::uint8_t {
+  in_favour,
+  abstains,  ///< It counts against a majority, but leaves the rest free to be unanimous.
+  against,
+  none,  ///< No other keeper can have had its vote either.
+};
+
+/// Whether the holders are unanimous, or most are in favour, after `first` changes and after each
+/// count up to `last`. Those that have closed are left out.
+bool carries(const Job& job, std::uint64_t first, std::uint64_t last,
+             absl::FunctionRef<Vote(const wire::Member&)> vote_of, wire::Majority::Tie tie);
+
 /// For an error: that `count` is no majority, and what to do about it.
 std::string explain_minority(const wire::Majority& count);
 

@@ -24,10 +24,8 @@ Request Follower::call_with(wire::ViewReport report) {
   }
   report.keeper = keeper_;
   report.term = word_.term;
-  report.legacy = legacy_;
   report.knows_a_sure_keeper = knows_a_sure_keeper_;
-  report.vouched_changes = vouched_changes_;
-  has_pledged_ |= keeper_ != 0 && (knows_a_sure_keeper_ || !report.knows_more);
+  report.backed = backed_;
   if (has_a_new_view()) {
     // The program has asked for that view, and not for the one after it.
     report.is_ready = false;
@@ -36,39 +34,12 @@ Request Follower::call_with(wire::ViewReport report) {
   return request::Report{self_, copy.length(), copy.digest(copy.length()), std::move(report)};
 }
 
-void Follower::note_end(const reply::Notice& notice) {
-  if (notice.keeper != keeper_) return;
-  // One that was never sure has decided nothing, so what it has inherited passes on.
-  if (notice.standing == reply::Notice::Standing::never_sure) next_legacy_ = legacy_;
-  if (notice.standing != reply::Notice::Standing::sure) return;
-  // Until its own entry is settled, no other rank need ever have heard of this process.
-  const bool was_anchor = notice.spared_host != self_.endpoint.address && settled_.holds(self_);
-  next_legacy_ = {notice.length, notice.digest, was_anchor, notice.holders,
-                  next_legacy_.spared_host};
-}
-
 bool Follower::pledge(std::uint64_t keeper, const wire::KeepersWord& word) {
   if (word.term < word_.term + (keeper == keeper_ ? 0 : 1)) return false;
   owes_a_report_ = word.term != word_.term;
-  // That keeper may add to the log, unknown to this rank, so no later one can inherit the same.
-  if (std::exchange(keeper_, keeper) != keeper) {
-    has_left_a_keeper_ = has_pledged_;
-    legacy_ = std::exchange(next_legacy_, {});
-    // One that has been passed on keeps the term of the keeper that left it.
-    if (legacy_.term == 0) legacy_.term = word_.term;
-  }
-  next_legacy_.spared_host = word.spared_host;
-  knows_a_sure_keeper_ |= word.standing >= wire::KeepersWord::Standing::cut_off;
+  keeper_ = keeper;
   word_ = word;
   return true;
-}
-
-/// A keeper that is not sure may hand out entries that are older than a pledge to another.
-void Follower::vouch_for_changes() {
-  was_ever_spared_ |= word_.spared_host == self_.endpoint.address;
-  if (has_left_a_keeper_ && word_.standing < wire::KeepersWord::Standing::cut_off) return;
-  const bool is_an_anchor = !was_ever_spared_ && settled_.holds(self_);
-  vouched_changes_ = std::max(vouched_changes_, (is_an_anchor ? job_ : settled_).changes());
 }
 
 Follower::Answer Follower::take_refusal(const reply::Mismatch& answer) {
@@ -112,7 +83,9 @@ Follower::Answer Follower::take(const Reply& answer) {
   if (!entries.empty() && word.settled != copy.length()) owes_a_report_ = true;
   while (settled_length_ < std::min(word.settled, copy.length()))
     settled_.follow(copy.at(settled_length_++));
-  vouch_for_changes();
+  backed_ = std::max(backed_, std::min(word.backed, job_.changes()));
+  knows_a_sure_keeper_ |=
+      word.standing >= wire::KeepersWord::Standing::cut_off && word.backed <= job_.changes();
   age_of_majority_.reset();
   if (update->age_of_majority_ms)
     age_of_majority_ = std::chrono::milliseconds(*update->age_of_majority_ms);

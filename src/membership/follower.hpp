@@ -38,8 +38,6 @@ class Follower {
   [[nodiscard]] Request call_with(wire::ViewReport report);
   /// Throws `Exception` if the entries in it are damaged.
   Answer take(const Reply& answer);
-  /// A keeper's process has ended, and this was the last notice that it sent.
-  void note_end(const reply::Notice& notice);
 
   [[nodiscard]] const Job& job() const { return job_; }
   /// From the last answer that was taken.
@@ -57,7 +55,6 @@ class Follower {
 
  private:
   [[nodiscard]] bool has_a_new_view() const;
-  void vouch_for_changes();
   bool pledge(std::uint64_t keeper, const wire::KeepersWord& word);
   Answer take_refusal(const reply::Mismatch& answer);
 
@@ -69,15 +66,10 @@ class Follower {
   bool may_bring_ = false;    ///< It has said that this rank is to bring what it lacks.
   std::uint64_t keeper_ = 0;  ///< The one to which this process is pledged.
   wire::KeepersWord word_;
-  wire::Legacy legacy_;       ///< For that keeper, from the one before it.
-  wire::Legacy next_legacy_;  ///< From that keeper, for the next.
   std::optional<Clock::duration> age_of_majority_;
   bool owes_a_report_ = false;
   bool knows_a_sure_keeper_ = false;
-  bool has_pledged_ = false;        ///< In a report that a keeper would count.
-  bool has_left_a_keeper_ = false;  ///< Since then.
-  bool was_ever_spared_ = false;
-  std::uint64_t vouched_changes_ = 0;
+  std::uint64_t backed_ = 0;
   std::uint64_t taken_view_ = 0;
   std::uint64_t ended_view_ = 0;
 };

@@ -27,10 +27,10 @@ void Job::begin_view(std::uint64_t number) {
 }
 
 void Job::record(const Entry& entry) {
-  const std::uint64_t changes_before = changes_;
+  const std::uint64_t changes_before = changes();
   follow(entry);
   transcript_.add(entry);
-  if (changes_ != changes_before) length_at_last_change_ = transcript_.length();
+  if (changes() != changes_before) length_at_last_change_ = transcript_.length();
 }
 
 void Job::apply(Entry::Kind kind, const wire::Member& member) {
@@ -38,7 +38,10 @@ void Job::apply(Entry::Kind kind, const wire::Member& member) {
   wire::Member& present = roster_[member.rank];
   if (kind == Entry::Kind::finish) {
     if (member.life != present.life || member.generation != present.generation) return;
-    if (is_held(member.rank)) changed_at_[member.rank] = ++changes_;
+    if (is_held(member.rank)) {
+      changes_.push_back({.gone = present, .has_closed = true});
+      changed_at_[member.rank] = changes();
+    }
     has_finished_[member.rank] = true;
     return;
   }
@@ -49,12 +52,10 @@ void Job::apply(Entry::Kind kind, const wire::Member& member) {
     if (present.is_vacancy() || !has_finished_[member.rank]) ++forced_endings_;
   }
   if (kind == Entry::Kind::replace) replacements_.insert(member.life);
-  if (is_held(member.rank)) {
-    ousted_[changes_ + 1] = present;
-    unwitnessed_.push_back({present, view_.number});
-  }
+  if (is_held(member.rank)) unwitnessed_.push_back({present, view_.number});
+  changes_.push_back({is_held(member.rank) ? present : wire::Member{}, next});
   present = next;
-  changed_at_[member.rank] = ++changes_;
+  changed_at_[member.rank] = changes();
   has_finished_[member.rank] = false;
 }
 
@@ -69,13 +70,6 @@ std::vector<wire::Member> Job::holders() const {
     if (is_held(rank)) holders.push_back(roster_[rank]);
   }
   return holders;
-}
-
-Roster Job::ousted_since(std::uint64_t changes) const {
-  Roster ousted;
-  for (auto each = ousted_.rbegin(); each != ousted_.rend() && each->first > changes; ++each)
-    ousted.push_back(each->second);
-  return ousted;
 }
 
 Roster Job::places() const {

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,13 @@ struct ViewStart {
 struct Ousted {
   wire::Member process;
   std::uint64_t view = 0;  ///< The newest at that time.
+};
+
+/// One change of a rank's holder. Either may be a vacancy.
+struct Change {
+  wire::Member gone{};
+  wire::Member come{};
+  bool has_closed = false;
 };
 
 /// Who holds each rank of one job, according to the entries so far.
@@ -75,7 +83,7 @@ class Job {
     return rank < size() && is_held(rank) && changed_at_[rank] <= changes;
   }
   [[nodiscard]] bool holds(const wire::Member& process) const {
-    return is_held_since(process.rank, changes_) && roster_[process.rank].life == process.life;
+    return is_held_since(process.rank, changes()) && roster_[process.rank].life == process.life;
   }
   /// Those processes, by rank.
   [[nodiscard]] std::vector<wire::Member> holders() const;
@@ -94,9 +102,11 @@ class Job {
   /// The same, without those that end only a process which had finished.
   [[nodiscard]] std::uint64_t forced_endings() const { return forced_endings_; }
   /// Counts the changes to `places`.
-  [[nodiscard]] std::uint64_t changes() const { return changes_; }
-  /// The processes that have been retired or replaced since so many of them, the latest first.
-  [[nodiscard]] Roster ousted_since(std::uint64_t changes) const;
+  [[nodiscard]] std::uint64_t changes() const { return changes_.size(); }
+  /// Those that follow the first so many.
+  [[nodiscard]] std::span<const Change> changes_since(std::uint64_t count) const {
+    return std::span(changes_).subspan(count);
+  }
   /// Those whose death the log does not have, until a later process of their rank is in a view.
   [[nodiscard]] const std::vector<Ousted>& unwitnessed() const { return unwitnessed_; }
   /// The count at that rank's last change.
@@ -132,11 +142,10 @@ class Job {
   std::vector<bool> has_finished_;
   std::vector<std::uint64_t> changed_at_;
   std::set<std::uint64_t> replacements_;
-  std::map<std::uint64_t, wire::Member> ousted_;  ///< By the count of changes.
   std::vector<Ousted> unwitnessed_;
   std::uint64_t endings_ = 0;
   std::uint64_t forced_endings_ = 0;
-  std::uint64_t changes_ = 0;
+  std::vector<Change> changes_;
   ViewStart view_;
   std::optional<Checkpoint> checkpoint_;
   /// By view and number.

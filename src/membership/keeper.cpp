@@ -99,12 +99,9 @@ wire::Letter Keeper::welcome(const wire::Greeting& call) const {
               Welcome{lines_.has_room(), retires_the_crashed_ || !is_launchers_, !is_launchers_})};
 }
 
-/// The notices go first. So if this process dies, its last notice covers all that any rank has.
 Reply Keeper::answer(Request request) try {
   was_called_ = true;
-  Reply reply = desk_.answer(std::move(request), Clock::now());
-  if (std::exchange(noticed_news_, desk_.news()) != desk_.news()) lines_.send_notices();
-  return reply;
+  return desk_.answer(std::move(request), Clock::now());
 } catch (const Exception& error) {
   failure_ = std::current_exception();
   return reply::Failure{error.what()};
@@ -149,12 +146,12 @@ void Keeper::look_into_doubts() {
 
 void Keeper::mend_folder() {
   next_mending_ = Clock::now() + mending_period;
-  if (!folder_->mend(ends_with_the_job_ || desk_.is_followed(Clock::now()))) return;
+  if (!folder_->mend(ends_with_the_job_ || desk_.following() == full_following)) return;
   const std::string named =
       bootstrap::PrivateFolder(launch_.job_dir).read(keeper_file).value_or("");
   if (named == published_address()) return;
   // Ranks stay with a keeper that serves them, so replacements must find that one too.
-  if (std::exchange(is_unrivalled_, false) || desk_.is_followed(Clock::now()))
+  if (std::exchange(is_unrivalled_, false) || desk_.following() == full_following)
     return publish_address();
   // It may name a newer keeper, or be from a backup.
   bootstrap::Endpoints endpoints;
@@ -191,7 +188,6 @@ void Keeper::take_turn() {
 void Keeper::serve(Clock::time_point turn_began) {
   if (!service_ && !has_a_secret()) return std::this_thread::sleep_for(look_period);
   if (!service_) begin_service();
-  if (std::exchange(noticed_news_, desk_.news()) != desk_.news()) lines_.send_notices();
   service_->announcer.take_turn();
   look_into_doubts();
   // A large job's decisions take long, and must leave most of the time to its reports.

@@ -21,14 +21,14 @@ using namespace std::chrono_literals;
 /// With the call that follows, it is well within the time after which the keeper misses a rank.
 constexpr auto line_timeout = 400ms;
 constexpr auto pause_after_a_refusal = 10s;
-constexpr auto time_to_become_sure = 2s;
 constexpr auto search_period = 1s;
-constexpr unsigned most_vain_looks = 3;
 
 /// To a relay, the keeper is the rank after the last.
-wire::Letter greeting_for(const Relays& relays) {
-  return {
-      {.target_rank = relays.job_size, .job_size = relays.job_size, .purpose = wire::Purpose::log}};
+wire::Letter greeting_for(const Relays& relays, const wire::Member& sender) {
+  return {{.sender = sender,
+           .target_rank = relays.job_size,
+           .job_size = relays.job_size,
+           .purpose = wire::Purpose::log}};
 }
 
 int milliseconds_until(Clock::time_point time) {
@@ -123,100 +123,65 @@ bootstrap::Endpoints KeeperLine::resolve() {
   // Each of a host's addresses that leads nowhere would delay every call.
   if (const auto first = std::ranges::find(endpoints, tried_first_); first != endpoints.end())
     std::rotate(endpoints.begin(), first, first + 1);
-  if (const auto last = std::ranges::find(endpoints, tried_last_); last != endpoints.end())
-    std::rotate(endpoints.begin(), last + 1, endpoints.end());
   return endpoints;
 }
 
-void KeeperLine::pass_over() {
-  tried_first_ = {};
-  tried_last_ = answered_at_;
-  must_look_ = true;
-}
-
-void KeeperLine::note_standing(wire::KeepersWord::Standing standing) {
-  using enum wire::KeepersWord::Standing;
-  if (standing == sure) {
-    sure_at_ = answered_at_;
-    vain_looks_ = 0;
-    return next_look_.reset();
-  }
-  if (!next_look_) next_look_ = Clock::now() + time_to_become_sure;
-  if (Clock::now() < *next_look_) return;
-  next_look_.reset();
-  if (standing == cut_off) return pass_over();
-  // Ranks may differ in where they last found a sure keeper, and must all meet at one in the end.
-  if (answered_at_ == sure_at_ || sure_at_.port == 0) ++vain_looks_;
-  if (vain_looks_ >= most_vain_looks) sure_at_ = {};
-  tried_first_ = sure_at_;
-  must_look_ = true;
-  if (vain_looks_ >= most_vain_looks && job_dir_.empty()) tried_first_ = find_likeliest_keeper();
-}
-
-/// One that is sure would go on without the ranks that stay away. Failing that, only the keeper to
-/// which a rank last reported sees it die, so no other can become sure.
-wire::Endpoint KeeperLine::find_likeliest_keeper() try {
-  const bootstrap::Endpoints endpoints = resolve();
-  const std::vector<Backing> answers = inquire(endpoints, self_.run);
-  const auto merit = [](const Backing& answer) {
-    return answer.following == full_following ? UINT64_MAX : answer.dead_holders;
-  };
-  const auto most = std::ranges::max_element(answers, {}, merit);
-  return merit(*most) > 0 ? endpoints[most - answers.begin()] : wire::Endpoint{};
-} catch (const Exception&) {
-  return {};  // The next report says what is wrong.
-}
-
-bool KeeperLine::find_a_better_keeper(std::uint32_t following) {
+bool KeeperLine::find_a_better_keeper(std::uint64_t following, const Relays& relays) {
   if (following == full_following || Clock::now() < next_search_) return false;
   must_look_ = true;  // A job folder may name another by now.
   bootstrap::Endpoints others = resolve();
-  std::erase(others, answered_at_);
-  const std::vector<Backing> answers = inquire(others, {});
-  const auto best = std::ranges::max_element(answers, {}, &Backing::following);
+  const bool is_still_named = std::erase(others, answered_at_) > 0;
+  const auto merits = inquire(others, relays);
   next_search_ = Clock::now() + search_period;
-  must_look_ = best != answers.end() && best->following > following;
-  if (must_look_) tried_first_ = others[best - answers.begin()];
-  return must_look_;
+  // All break a tie alike, so that they meet at one keeper in the end.
+  const auto best = std::ranges::max_element(merits);
+  const bool is_better = best != merits.end() && best->second != 0 && best->second != keeper_ &&
+                         (*best > std::pair(following, keeper_) || !is_still_named);
+  must_look_ = false;
+  if (!is_better) return false;
+  stay_at(others[best - merits.begin()]);
+  line_.reset();
+  return true;
 }
 
-std::vector<Backing> KeeperLine::inquire(const bootstrap::Endpoints& endpoints,
-                                         const wire::Run& run) {
+std::vector<std::pair<std::uint64_t, std::uint64_t>> KeeperLine::inquire(
+    const bootstrap::Endpoints& others, const Relays& relays) {
   const Clock::duration timeout = line_timeout + call_times_[0];
-  std::vector<Backing> answers(endpoints.size());
-  std::vector<std::optional<Line>> lines(endpoints.size());
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> merits(others.size());
+  std::vector<std::optional<Line>> lines(others.size());
   Clock::time_point deadline{};
-  for (auto next = lines.begin(); const wire::Endpoint& endpoint : endpoints) {
-    rpc_.call({endpoint}, greeting_for({}), timeout,
-              [&, &line = *next++](const bootstrap::Outcome& call) {
-                if (!call.is(wire::Verdict::accepted) || !call.socket) return;
-                line.emplace(std::move(*call.socket)).send(Request(request::Inquire{run}));
-                deadline = Clock::now() + timeout;
-              });
+  for (std::size_t i = 0; i < others.size(); ++i) {
+    const auto ask_there = [&, i](const bootstrap::Outcome& call) {
+      if (!call.is(wire::Verdict::accepted) || !call.socket) return;
+      merits[i].second = call.message.greeting.sender.life;
+      lines[i].emplace(std::move(*call.socket)).send(Request(request::Inquire{}));
+      deadline = Clock::now() + timeout;
+    };
+    rpc_.call({others[i]}, greeting_for(relays, self_), timeout, ask_there, relays.members);
   }
-  for (bool is_waiting = true; is_waiting && !is_unwanted_();) {
+  for (bool is_waiting = !others.empty(); is_waiting && !is_unwanted_();) {
     rpc_.wait(Clock::now() + 2ms);
     is_waiting = rpc_.has_calls();
     for (std::size_t i = 0; i < lines.size(); ++i) {
       const auto reply = lines[i] ? lines[i]->receive<Reply>() : std::nullopt;
-      if (reply && std::holds_alternative<Backing>(*reply)) answers[i] = std::get<Backing>(*reply);
-      if (reply) lines[i].reset();
+      if (const auto* const answer = reply ? std::get_if<Backing>(&*reply) : nullptr) {
+        merits[i].first = answer->following;
+        lines[i].reset();
+      }
       is_waiting |= lines[i] && lines[i]->is_open() && Clock::now() < deadline;
     }
-    if (std::ranges::count(answers, full_following, &Backing::following) > 0) break;
+    if (std::ranges::max(merits).first == full_following) break;
   }
   rpc_.abandon_calls();
-  return answers;
+  return merits;
 }
 
 bootstrap::Outcome KeeperLine::dial(const bootstrap::Endpoints& endpoints, const Relays& relays,
                                     Clock::duration timeout,
                                     absl::FunctionRef<bool()> is_needless) {
   bootstrap::Outcome outcome;
-  wire::Letter letter = greeting_for(relays);
-  letter.greeting.sender = self_;
   rpc_.call(
-      endpoints, std::move(letter), timeout,
+      endpoints, greeting_for(relays, self_), timeout,
       [&outcome](bootstrap::Outcome& ended) { outcome = std::move(ended); }, relays.members);
   while (rpc_.has_calls() && !is_unwanted_() && !is_needless())
     rpc_.wait(Clock::now() + 50ms, signal());
@@ -245,22 +210,6 @@ std::optional<Reply> KeeperLine::await_answer(Clock::duration patience) {
   return std::nullopt;
 }
 
-void KeeperLine::note_keeper(const bootstrap::Outcome& call) {
-  const std::uint64_t life = call.message.greeting.sender.life;
-  read_quiet_line();
-  // A proxy on the way may have ended the line, so that keeper must be gone from its port too.
-  if (likely_end_ && (life == 0 ? !call.refusals.empty() : life != keeper_))
-    certain_end_ = likely_end_;
-  // A call that the keeper's death has cut short is no refusal, but the next one will be.
-  if (call.result == bootstrap::Result::unreachable || life != 0 || certain_end_)
-    likely_end_.reset();
-  if (life == 0 || std::exchange(keeper_, life) == life) return;
-  // The last keeper must not take this process's end for that of a follower.
-  lifeline_.reset();
-  quiet_line_.reset();
-  notice_.reset();
-}
-
 std::optional<Reply> KeeperLine::send_anew(const Request& request,
                                            const bootstrap::Endpoints& endpoints,
                                            const Relays& relays, Clock::duration timeout) {
@@ -269,7 +218,6 @@ std::optional<Reply> KeeperLine::send_anew(const Request& request,
       dial(endpoints, relays, timeout, [&] { return (late = await_answer({})).has_value(); });
   if (late) return late;
   line_.reset();
-  note_keeper(call);
   is_direct_ = std::ranges::count(endpoints, call.remote) > 0;
   const auto welcome = wire::unpack<Welcome>(call.message.report);
   if (!call.is(wire::Verdict::accepted) || !call.socket || !welcome) {
@@ -279,13 +227,13 @@ std::optional<Reply> KeeperLine::send_anew(const Request& request,
     throw_unreachable(call.problem.empty() ? refusal : call.problem, job_dir_);
   }
   welcome_ = *welcome;
-  if (is_direct_) {
-    answered_at_ = tried_first_ = call.remote;
-    tried_last_ = {};
-  }
+  // The last keeper must not take this process's end for that of a follower.
+  const std::uint64_t life = call.message.greeting.sender.life;
+  if (std::exchange(keeper_, life) != life) lifeline_.reset();
+  if (is_direct_) answered_at_ = tried_first_ = call.remote;
   // What has ended one line may have cut the other, and left this end none the wiser.
   is_lifeline_in_doubt_ = true;
-  next_watch_ = {};
+  next_lifeline_ = {};
   line_.emplace(std::move(*call.socket)).send(request);
   return await_answer(is_direct_ && !relays.members.empty() ? timeout_ / 2 : timeout_);
 }
@@ -293,7 +241,6 @@ std::optional<Reply> KeeperLine::send_anew(const Request& request,
 Reply KeeperLine::send(const Request& request, const Relays& relays) {
   if (const auto* const report = std::get_if<request::Report>(&request)) self_ = report->sender;
   take_news();
-  read_quiet_line();
   const Clock::time_point began = Clock::now();
   std::optional<bootstrap::Endpoints> endpoints;
   if (must_look_) endpoints = resolve();
@@ -301,7 +248,7 @@ Reply KeeperLine::send(const Request& request, const Relays& relays) {
   std::optional<Reply> reply;
   try {
     if (line_) line_->send(request);
-    if ((reply = await_answer(line_timeout + call_time()))) likely_end_.reset();
+    reply = await_answer(line_timeout + call_time());
     const Clock::duration left = std::max(timeout_ - (Clock::now() - began), timeout_ * 2 / 3);
     if (!reply) reply = send_anew(request, endpoints ? *endpoints : resolve(), relays, left);
     // The link may pass only small packets.
@@ -331,50 +278,29 @@ void KeeperLine::require_the_same_keeper() {
   if (earlier != 0 && earlier != keeper_) throw KeeperRestarted(answered_at_);
 }
 
-std::optional<Line> KeeperLine::open_beside(const Request& purpose) {
+void KeeperLine::keep_lifeline() {
+  if (lifeline_ && (lifeline_->receive<Reply>() || !lifeline_->is_open())) lifeline_.reset();
+  if (!line_ || !welcome_.wants_a_lifeline || (lifeline_ && !is_lifeline_in_doubt_) ||
+      Clock::now() < next_lifeline_)
+    return;
   const bootstrap::Outcome call = dial({answered_at_}, {}, line_timeout + call_times_[0], [this] {
     has_news_ = take_news();
     return false;
   });
   const auto welcome = wire::unpack<Welcome>(call.message.report);
-  if (!call.socket || call.message.greeting.sender.life != keeper_ || !welcome) return std::nullopt;
-  if (!welcome->is_lasting) next_watch_ = Clock::now() + pause_after_a_refusal;
-  if (!welcome->is_lasting) return std::nullopt;
+  const bool has_no_room = welcome && !welcome->is_lasting;
+  next_lifeline_ = Clock::now() + (has_no_room ? pause_after_a_refusal : search_period);
+  if (!call.socket || call.message.greeting.sender.life != keeper_ || has_no_room) return;
   Line line(std::move(*call.socket));
-  line.send(purpose);
-  return line;
-}
-
-void KeeperLine::keep_watch(const wire::Member& self) {
-  if (lifeline_ && (lifeline_->receive<Reply>() || !lifeline_->is_open())) lifeline_.reset();
-  if (!line_ || Clock::now() < next_watch_) return;
-  next_watch_ = Clock::now() + search_period / 2;
-  if (welcome_.wants_a_lifeline && (!lifeline_ || is_lifeline_in_doubt_)) {
-    auto line = open_beside(request::Vigil{self});
-    if (!line) return;
-    lifeline_.emplace(std::move(*line));
-    is_lifeline_in_doubt_ = false;
-  }
-  if (welcome_.may_have_a_successor && !quiet_line_) {
-    if (auto line = open_beside(request::Watch{self.run})) quiet_line_.emplace(std::move(*line));
-  }
+  line.send(Request(request::Vigil{self_}));
+  lifeline_.emplace(std::move(line));
+  is_lifeline_in_doubt_ = false;
 }
 
 KeeperLine::~KeeperLine() {
   if (!lifeline_) return;
   lifeline_->send(Request(request::Vigil{self_, /*is_farewell=*/true}));
   if (lifeline_->is_open() && !lifeline_->has_output()) lifeline_->end_in_order();
-}
-
-void KeeperLine::read_quiet_line() {
-  if (!quiet_line_) return;
-  while (const auto reply = quiet_line_->receive<Reply>()) {
-    if (const auto* const notice = std::get_if<reply::Notice>(&*reply)) notice_ = *notice;
-  }
-  if (quiet_line_->is_open()) return;
-  if (quiet_line_->state() == Line::State::ended) likely_end_ = notice_;
-  quiet_line_.reset();
-  notice_.reset();
 }
 
 bool KeeperLine::take_news() {

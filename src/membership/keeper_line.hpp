@@ -7,6 +7,7 @@
 #include <future>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "bootstrap/directory/resolver.hpp"
@@ -53,7 +54,7 @@ class KeeperLine {
     using Answer = typename Question::Answer;
     Answer answer = expect<Answer>(send(question, relays));
     if constexpr (requires { answer.following; }) {
-      if (find_a_better_keeper(answer.following)) answer = expect<Answer>(send(question, relays));
+      if (find_a_better_keeper(answer.following, relays)) answer = expect<Answer>(send(question, relays));
     }
     require_the_same_keeper();
     return answer;
@@ -64,17 +65,14 @@ class KeeperLine {
   [[nodiscard]] const wire::Endpoint& answered_at() const { return answered_at_; }
   /// How long an answer takes, at least.
   [[nodiscard]] Clock::duration call_time() const { return std::ranges::min(call_times_); }
-  /// Of the keeper that has just answered. Calls stay with one that is sure. Otherwise they look
-  /// for another now and then, all ranks in the same order.
-  void note_standing(wire::KeepersWord::Standing standing);
-  /// For a process that a sure keeper there has just let in.
-  void begin_at(const wire::Endpoint& keeper) { tried_first_ = sure_at_ = keeper; }
+  /// For the keeper that has just answered. Unless its following is full, this asks the others
+  /// about once a second, and returns whether the next request goes to one with a larger.
+  bool find_a_better_keeper(std::uint64_t following, const Relays& relays);
+  /// Where a sure keeper is. Its next line goes round a dead link before it goes to another.
+  void stay_at(const wire::Endpoint& keeper) { tried_first_ = sure_at_ = keeper; }
 
-  /// For a rank that has just been answered. If the keeper asks for that, it opens the lines by
-  /// which each can see the other die.
-  void keep_watch(const wire::Member& self);
-  /// The last notice of a keeper whose process has ended, once.
-  std::optional<reply::Notice> take_end() { return std::exchange(certain_end_, std::nullopt); }
+  /// For a rank that has just been answered. It opens a lifeline, if the keeper lacks one.
+  void keep_lifeline();
 
   /// It is readable when there may be news. -1 if there is no line.
   [[nodiscard]] int signal() const { return line_ ? line_->interest().fd : -1; }
@@ -100,20 +98,9 @@ class KeeperLine {
                                  const Relays& relays, Clock::duration timeout);
   /// Gives up once nothing has moved for `patience`.
   std::optional<Reply> await_answer(Clock::duration patience);
-  void note_keeper(const bootstrap::Outcome& call);
-  /// Another line to the keeper that has just answered.
-  std::optional<Line> open_beside(const Request& purpose);
-  void read_quiet_line();
-  /// Of those at these addresses that answer soon. It may end once one is sure and followed.
-  std::vector<Backing> inquire(const bootstrap::Endpoints& endpoints, const wire::Run& run);
+  /// The following and the identity of each that answers soon. It ends once one's is full.
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> inquire(const bootstrap::Endpoints& others, const Relays& relays);
   void read_folder();
-  /// The next call tries every other address before the one that last answered.
-  void pass_over();
-  /// If another has a larger following than the one that has just answered, calls go there next.
-  bool find_a_better_keeper(std::uint32_t following);
-  /// One that is sure and followed, or else the first of those that can do without the most
-  /// holders. All zeros if there is neither.
-  wire::Endpoint find_likeliest_keeper();
   bootstrap::Endpoints resolve();
 
   std::string addresses_;
@@ -124,23 +111,19 @@ class KeeperLine {
   bootstrap::RpcLoop rpc_;
   Clock::duration timeout_;
   wire::Endpoint answered_at_{};
-  wire::Endpoint tried_first_{}, tried_last_{}, sure_at_{};
+  wire::Endpoint tried_first_{}, sure_at_{};
   bool must_look_ = true;  ///< The next request goes to addresses that are read anew.
-  std::optional<Clock::time_point> next_look_;
-  unsigned vain_looks_ = 0;
   Clock::time_point next_search_{};
   std::array<Clock::duration, 2> call_times_{};
-  std::optional<Line> line_, lifeline_, quiet_line_;
+  std::optional<Line> line_, lifeline_;
   // Of the keeper at the other end of those.
   std::uint64_t keeper_ = 0;
   Welcome welcome_;
   bool is_direct_ = false;
   bool has_news_ = false;
   bool is_lifeline_in_doubt_ = false;
-  Clock::time_point next_watch_{};
+  Clock::time_point next_lifeline_{};
   wire::Member self_{};  ///< Of a rank that reports.
-  /// The last notice: while its line is open, once that has ended, and once a call has agreed.
-  std::optional<reply::Notice> notice_, likely_end_, certain_end_;
   std::uint64_t asked_keeper_ = 0;
 };
 

@@ -14,9 +14,10 @@
 // log's own format. A message's place in `Request` or `Reply` is its number on the wire.
 namespace landfall::membership {
 
-/// A keeper's *following* is this if it is sure and hears an anchor. Otherwise it is the number of
-/// ranks that it hears.
-inline constexpr std::uint32_t full_following = UINT32_MAX;
+/// A keeper's *following* is this if it is sure and hears a majority. Otherwise its upper half counts
+/// the holders that it has seen end, which no other keeper can do without, and its lower half those
+/// that it hears.
+inline constexpr std::uint64_t full_following = UINT64_MAX;
 
 /// How far the ranks of a job stand behind its log.
 struct Backing {
@@ -24,7 +25,7 @@ struct Backing {
   std::uint64_t changes = UINT64_MAX;
   std::vector<wire::Member> unheard{};  ///< The processes whose word the keeper lacks.
   std::uint64_t dead_holders = 0;       ///< How many it can do without.
-  std::uint32_t following = 0;
+  std::uint64_t following = 0;
 
   static auto fields(auto& m) {
     return std::tie(m.changes, m.unheard, m.dead_holders, m.following);
@@ -46,7 +47,7 @@ namespace reply {
 
 struct Entries {
   std::string entries{};
-  std::uint32_t following = 0;
+  std::uint64_t following = 0;
 
   static auto fields(auto& m) { return std::tie(m.entries, m.following); }
 };
@@ -64,10 +65,11 @@ struct Update {
   std::uint64_t ended_view = 0;  ///< The newest view, if that is over.
   /// How long ago a majority was last known to follow the keeper. Only a holder is told.
   std::optional<std::uint32_t> age_of_majority_ms{};
+  std::uint64_t following = 0;
   std::string entries{};  ///< The next that the rank lacks.
 
   static auto fields(auto& m) {
-    return std::tie(m.keeper, m.word, m.ended_view, m.age_of_majority_ms, m.entries);
+    return std::tie(m.keeper, m.word, m.ended_view, m.age_of_majority_ms, m.following, m.entries);
   }
 };
 
@@ -99,27 +101,10 @@ struct News {
   static auto fields(auto&) { return std::tie(); }
 };
 
-/// On a quiet line. It covers every change of holders that any answer has told of.
-struct Notice {
-  enum class Standing : std::uint8_t { never_sure, sure_no_longer, sure };
-
-  std::uint64_t keeper = 0;
-  Standing standing = Standing::never_sure;
-  std::uint64_t length = 0;
-  std::uint64_t digest = 0;
-  wire::HostAddress spared_host{};
-  Rank holders = 0;
-
-  bool operator==(const Notice&) const = default;
-  static auto fields(auto& m) {
-    return std::tie(m.keeper, m.standing, m.length, m.digest, m.spared_host, m.holders);
-  }
-};
-
 }  // namespace reply
 
 using Reply = std::variant<reply::Entries, reply::Receipt, reply::Update, reply::Mismatch, Backing,
-                           reply::Standings, reply::Failure, reply::News, reply::Notice>;
+                           reply::Standings, reply::Failure, reply::News>;
 
 namespace request {
 
@@ -200,17 +185,10 @@ struct Vigil {
   static auto fields(auto& m) { return std::tie(m.process, m.is_farewell); }
 };
 
-/// Makes the line a quiet one, which gets that job's notices.
-struct Watch {
-  wire::Run run{};
-
-  static auto fields(auto& m) { return std::tie(m.run); }
-};
-
 }  // namespace request
 
 using Request =
     std::variant<request::Read, request::Offer, request::Report, request::Restore, request::Inquire,
-                 request::Ends, request::Census, request::Vigil, request::Watch>;
+                 request::Ends, request::Census, request::Vigil>;
 
 }  // namespace landfall::membership

@@ -45,27 +45,10 @@ void Switchboard::send_news() {
   }
 }
 
-void Switchboard::send_notices() {
-  for (auto& [run, notice] : notices_) {
-    if (const reply::Notice next = handlers_.notice(run); std::exchange(notice, next) == next)
-      continue;
-    for (auto& [socket, held] : lines_) {
-      if (held.watched != run) continue;
-      held.line.send(Reply(notice));
-      if (held.line.has_output()) held.line.break_off();
-      watch_output(held);
-    }
-  }
-}
-
 void Switchboard::take(Held& held, Request request) {
   if (const auto* const vigil = std::get_if<request::Vigil>(&request)) {
     held.vigil = vigil->is_farewell ? std::nullopt : std::optional(vigil->process);
     if (vigil->is_farewell) handlers_.note_end(vigil->process, /*has_closed=*/true);
-  } else if (const auto* const watch = std::get_if<request::Watch>(&request)) {
-    send_notices();
-    held.watched = watch->run;
-    held.line.send(Reply(notices_[watch->run] = handlers_.notice(watch->run)));
   } else {
     const auto* const read = std::get_if<request::Read>(&request);
     held.wants_news |=

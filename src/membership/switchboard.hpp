@@ -14,14 +14,13 @@ namespace landfall::membership {
 /// A process that dies with a message unread resets that connection, as a firewall might. So a rank
 /// whose parent tells the keeper nothing also keeps a *lifeline*, on which it is sent nothing. An
 /// orderly end of that comes from the rank's kernel, and the rank resets it before it turns to
-/// another keeper. A *quiet* line does the same for the keeper's own death.
+/// another keeper.
 class Switchboard {
  public:
   struct Handlers {
     std::function<Reply(Request)> answer;
     /// A lifeline has ended. Unless the process has closed, it seems to have died.
     std::function<void(const wire::Member&, bool has_closed)> note_end;
-    std::function<reply::Notice(const wire::Run&)> notice;
   };
 
   explicit Switchboard(Handlers handlers);
@@ -31,8 +30,6 @@ class Switchboard {
   void hold(os::Descriptor socket);
   /// Tells the ranks and spares that there is news.
   void send_news();
-  /// On the quiet lines, where they differ from the last.
-  void send_notices();
   /// Answers some of the requests that have come.
   void serve();
   /// It is readable when `serve` has work.
@@ -44,7 +41,6 @@ class Switchboard {
     bool wants_news = false;
     bool awaits_room = false;
     std::optional<wire::Member> vigil{};
-    std::optional<wire::Run> watched{};
   };
 
   void take(Held& held, Request request);
@@ -54,7 +50,6 @@ class Switchboard {
   std::size_t most_;
   os::Descriptor poller_;
   std::map<int, Held> lines_;  ///< By socket.
-  std::map<wire::Run, reply::Notice> notices_;
 };
 
 }  // namespace landfall::membership

@@ -14,19 +14,6 @@ namespace landfall::wire {
 
 using HostAddress = decltype(Endpoint::address);
 
-/// What a rank knows of the keeper that it followed before the present one.
-struct Legacy {
-  // The entries with which the rank saw it end, or zeros. No rank can have relied on more.
-  std::uint64_t length = 0;
-  std::uint64_t digest = 0;
-  std::uint32_t was_anchor = 0;  ///< Whether the rank knows that it was one at that end.
-  std::uint32_t holders = 0;     ///< How many processes hold ranks after those.
-  HostAddress spared_host{};     ///< From its last `KeepersWord`.
-  std::uint64_t term = 0;        ///< Likewise.
-
-  bool operator==(const Legacy&) const = default;
-};
-
 /// What the keeper says to every rank of a job alike.
 struct KeepersWord {
   enum class Standing : std::uint32_t {
@@ -37,9 +24,8 @@ struct KeepersWord {
   };
 
   std::uint64_t term = 0;
-  std::uint64_t settled = 0;  ///< So many of the job's entries will outlive this keeper.
-  /// The keeper's own address, if it settles nothing with the ranks there alone. Otherwise zeros.
-  HostAddress spared_host{};
+  std::uint64_t backed = 0;   ///< So many changes of holders will outlive this keeper.
+  std::uint64_t settled = 0;  ///< So many entries will too, and every member has them.
   Standing standing = Standing::gathering;
   std::uint32_t abort_status = 0;  ///< 0 unless the launch has been aborted.
   /// The open round of a dispute, in which the keeper asks for every verdict, or 0.
@@ -47,7 +33,7 @@ struct KeepersWord {
 
   bool operator==(const KeepersWord&) const = default;
 };
-static_assert(Packed<KeepersWord> && sizeof(KeepersWord) == 48);
+static_assert(Packed<KeepersWord> && sizeof(KeepersWord) == 40);
 
 /// A commit, as a rank asks for it and as the log holds it.
 struct Commit {
@@ -73,24 +59,22 @@ struct ViewReport {
   /// Those with which a session has failed since that view began. Only a ready rank lists them.
   RankSet broken{};
   std::optional<Commit> commit{};
-  Legacy legacy{};
   std::uint64_t keeper = 0;   ///< The identity of the one to which the rank is pledged, or 0.
   std::uint64_t term = 0;     ///< Of that pledge.
   bool is_settling = false;   ///< It waits only for the others to hear of the newest view.
   std::uint32_t call_ms = 0;  ///< How long the keeper's answers have lately taken.
   bool uses_views = true;     ///< Until its program does, the report is only a pledge.
-  bool knows_a_sure_keeper = false;  ///< The rank has been pledged to one, now or earlier.
+  bool knows_a_sure_keeper = false;  ///< One has given it all that was backed by then.
   bool knows_more = false;  ///< A fence has told it of an ending that its copy of the log lacks.
-  /// Every keeper that has taken over since so many changes must have had them from this rank.
-  std::uint64_t vouched_changes = 0;
+  std::uint64_t backed = 0;  ///< So many of its changes, as far as a keeper has told it.
   /// The keeper's round, once every holder that has not provably run since then is in the lists.
   std::uint64_t answered_round = 0;
 
   bool operator==(const ViewReport&) const = default;
   static auto fields(auto& m) {
     return std::tie(m.changes, m.view, m.is_over, m.is_ready, m.peer_timeout_ms, m.unreachable,
-                    m.closed, m.broken, m.commit, m.legacy, m.keeper, m.term, m.is_settling,
-                    m.call_ms, m.uses_views, m.knows_a_sure_keeper, m.knows_more, m.vouched_changes,
+                    m.closed, m.broken, m.commit, m.keeper, m.term, m.is_settling,
+                    m.call_ms, m.uses_views, m.knows_a_sure_keeper, m.knows_more, m.backed,
                     m.answered_round);
   }
 };

@@ -100,10 +100,9 @@ class Callers {
                                               script_.mostly(job().view().number),
                                               script_.mostly<std::uint64_t>(script_.below(4))})
                                         : std::nullopt,
-            .legacy = {script_.below(2), job().transcript().digest(1), script_.one_in(2),
-                       static_cast<Rank>(script_.below(4))},
             .keeper = script_.mostly(identity),
-            .term = script_.mostly<std::uint64_t>(1)};
+            .term = script_.mostly<std::uint64_t>(1),
+ .knows_a_sure_keeper = script_.one_in(2), .backed = script_.below(4)};
   }
 
   RankSet some_ranks() {

@@ -146,10 +146,6 @@ class Keepers : public testing::Test {
     return fate == Fate::open ? std::nullopt : std::optional(fate == Fate::entered);
   }
 
-  void see_end_of(const Desk& desk) {
-    for (Member& member : members) member.follower.note_end(desk.notice(process(0).run));
-  }
-
   static Ranks retired_by(const Desk& desk) {
     Ranks ranks;
     for (const wire::Member& vacancy : desk.log().find(process(0).run)->vacancies())
@@ -169,26 +165,54 @@ class Keepers : public testing::Test {
   Clock::time_point now{1h};
 };
 
-TEST_F(Keepers, NeedTheWordOnRanksWhoseRetirementNobodyHasHeard) {
-  Desk& first = start_job(3);
-  ASSERT_TRUE(offer(first, {Kind::retire, {process(1), process(2)}}));
+TEST_F(Keepers, TakeOverWithAMajorityAndNoLess) {
+  ASSERT_EQ(commit(start_job(6), all, 1), true);
   Desk& second = start_keeper();
-  run(second, all);
-  ASSERT_EQ(next_view(second, {1, 2}), 2U);
+  EXPECT_EQ(next_view(second, {0, 1, 2}), 1U);
+  EXPECT_EQ(members[0].follower.word().standing, Standing::unsure);
+  EXPECT_EQ(next_view(second, {0, 1, 2, 3}), 2U);
+  EXPECT_EQ(last_commit(0), 1U);
+}
+
+TEST_F(Keepers, NeedMostOfTheRanksFromBeforeARetirementThatIsNotBacked) {
+  Desk& first = start_job(3);
+  EXPECT_FALSE(offer(first, {Kind::retire, {process(1), process(2)}}));
+  first.log().storage().offer(2, {Kind::retire, {process(1), process(2)}, Entry::witnessed});
+  ASSERT_EQ(next_view(start_keeper(), {1, 2}), 2U);
 
   EXPECT_EQ(next_view(first, {0}), 1U);
   // By now rank 0 has that entry, which makes it no better.
   EXPECT_EQ(next_view(start_keeper(), {0}), 1U);
 }
 
-TEST_F(Keepers, GoOnOnceThoseAreSaidToBeDead) {
-  Desk& first = start_job(3);
-  ASSERT_TRUE(offer(first, {Kind::retire, {process(2)}}));
-  Desk& second = start_keeper(first.log().length());
-  ASSERT_EQ(next_view(second, {0, 1}), 1U);
+TEST_F(Keepers, NeedOnlyMostOfThoseThatAreLeftOnceARetirementIsBacked) {
+  Desk& first = start_job(7);
+  ASSERT_EQ(next_view(first, {0, 1, 2, 3}), 2U);
+  EXPECT_EQ(next_view(start_keeper(), {0, 1, 2}), 3U);
+}
 
-  declare_dead(second, {wire::vacancy_after(process(2))});
+TEST_F(Keepers, TakeOverWithFewerOnceAllTheRestAreExcused) {
+  start_job(5);
+  Desk& second = start_keeper();
+  ASSERT_EQ(next_view(second, {0, 1}), 1U);
+  declare_dead(second, {process(2), process(3)});
+  EXPECT_EQ(next_view(second, {0, 1}), 1U);
+  declare_dead(second, {process(4)});
   EXPECT_EQ(next_view(second, {0, 1}), 2U);
+}
+
+TEST_F(Keepers, AreNotElectedByReplacementsThatTheSittingOneLeavesOut) {
+  Desk& first = start_job(3);
+  for (const Rank rank : {1, 2}) first.note_end(process(rank), /*is_to_be_retired=*/true);
+  run(first, {0});
+  for (const Rank rank : {1, 2}) replace(first, rank);
+  run(first, {0});
+  ASSERT_EQ(backed_changes(first), 4U);
+  Desk& second = start_keeper(first.log().length());
+  run(second, {1, 2});
+  EXPECT_EQ(members[1].follower.word().standing, Standing::unsure);
+  run(second, all);
+  EXPECT_EQ(members[1].follower.word().standing, Standing::sure);
 }
 
 TEST_F(Keepers, CountNoPledgeFromBeforeTheWordThatARankIsDead) {
@@ -239,13 +263,6 @@ TEST_F(Keepers, BringNoOlderViewBackOnTheWordThatRanksAreDead) {
   EXPECT_EQ(next_view(second, {1}), 1U);
 }
 
-TEST_F(Keepers, MakeDoWithHalfOfTheWitnessesOnTheWordThatTheRestAreDead) {
-  see_end_of(start_job(2));
-  Desk& second = start_keeper(2);
-  declare_dead(second, {process(0)}, End::dead);
-  EXPECT_EQ(next_view(second, {1}), 2U);
-}
-
 TEST_F(Keepers, ThatAreAJobsFirstNeedMostOfItsFoundersOrHalfWithTheLowest) {
   found(4);
   const auto start_without = [this](Rank one, Rank other) -> Desk& {
@@ -266,7 +283,6 @@ TEST_F(Keepers, ThatAreAJobsFirstNeedMostOfItsFoundersOrHalfWithTheLowest) {
 TEST_F(Keepers, EnterAnAbortOnceTheyAreSureThatItsCallerWasARank) {
   Desk& first = start_job(5);
   ASSERT_EQ(next_view(first, {0, 1, 2, 3}), 2U);
-  see_end_of(first);
   Desk& second = start_keeper();
   for (const Rank rank : {4, 3}) EXPECT_FALSE(offer(second, {Kind::abort, {process(rank)}, rank}));
   run(second, {0, 1, 2});
@@ -290,7 +306,7 @@ TEST_F(Keepers, DoNotTakeADeadRankForProofThatTheOldKeepersHostWasAlone) {
   EXPECT_EQ(next_view(second, {2}), 1U);
 }
 
-TEST_F(Keepers, DecideNothingOnceReplacedUntilEveryRankIsBack) {
+TEST_F(Keepers, DecideNothingOnceReplacedUntilMostRanksAreBack) {
   Desk& first = start_job(4);
   Desk& second = start_keeper();
   run(second, all, 8s);
@@ -306,49 +322,48 @@ TEST_F(Keepers, InheritFromTheirOwnSuccessor) {
   Desk& first = start_job(4);
   Desk& second = start_keeper();
   run(second, all);
-  see_end_of(second);
   EXPECT_EQ(next_view(first, {0, 1, 2}), 2U);
 }
 
 TEST_F(Keepers, DoNotBothTakeOverIfMostRanksSharedTheOldOnesHost) {
   crowd = 3;
-  see_end_of(start_job(5, /*keepers_host=*/0));
+  start_job(5, /*keepers_host=*/0);
   EXPECT_EQ(next_view(start_keeper(), {3, 4}), 1U);
   EXPECT_EQ(next_view(start_keeper(), {0, 1, 2}), 2U);
 }
 
-TEST_F(Keepers, DoNotBothTakeOverIfHalfOfTheRanksSharedTheOldOnesHost) {
+TEST_F(Keepers, TakeOverWithNeitherHalf) {
   crowd = 2;
-  see_end_of(start_job(4, /*keepers_host=*/0));
-  EXPECT_EQ(next_view(start_keeper(), {2, 3}), 2U);
-  Desk& rival = start_keeper();
-  run(rival, {0, 1});
-  for (const Rank rank : {2, 3, 2})
-    EXPECT_FALSE(insist(rival, {Kind::replace, {process(rank, 1)}}));
-  EXPECT_EQ(next_view(rival, {0, 1}), 1U);
+  start_job(4, /*keepers_host=*/0);
+  for (const Ranks& half : {Ranks{2, 3}, Ranks{0, 1}}) {
+    Desk& rival = start_keeper();
+    run(rival, half);
+    for (const Rank rank : all) EXPECT_FALSE(insist(rival, {Kind::replace, {process(rank, 1)}}));
+    EXPECT_EQ(next_view(rival, half), 1U);
+  }
 }
 
-TEST_F(Keepers, TakeNoRefusalForAnAnchorsEnd) {
+TEST_F(Keepers, TakeNoRefusalForAnEnd) {
   Desk& first = start_job(3, /*keepers_host=*/0);
   ASSERT_EQ(next_view(start_keeper(), {1, 2}), 2U);
   EXPECT_FALSE(insist(first, {Kind::retire, {process(1), process(2)}}));
   EXPECT_EQ(next_view(first, {0}), 1U);
 }
 
-TEST_F(Keepers, GoOnWithTheirOwnHostOnceTheyHaveSeenEveryAnchorEnd) {
+TEST_F(Keepers, GoOnWithTheirOwnHostOnceTheyHaveSeenAllOthersEnd) {
   Desk& first = start_job(3, /*keepers_host=*/0);
   for (const Rank rank : {1, 2}) first.note_end(process(rank), /*is_to_be_retired=*/false);
   EXPECT_EQ(next_view(first, {0}), 2U);
 }
 
-TEST_F(Keepers, FillNoVacancyUnlessTheyHearAnAnchor) {
+TEST_F(Keepers, FillNoVacancyUnlessTheyHearAMajority) {
   Desk& first = start_job(3);
   ASSERT_EQ(next_view(first, {0, 1}), 2U);
   run(start_keeper(), {0, 1}, 5s);
   EXPECT_FALSE(insist(first, {Kind::replace, {process(2, 1)}}));
 }
 
-TEST_F(Keepers, LetAReplacementGoOnAloneOnceAnAnchorHasItsEntry) {
+TEST_F(Keepers, LetAReplacementGoOnAloneOnceItsEntryIsBacked) {
   Desk& first = start_job(2);
   replace(first, 1);
   run(first, {1});
@@ -359,14 +374,13 @@ TEST_F(Keepers, LetAReplacementGoOnAloneOnceAnAnchorHasItsEntry) {
   EXPECT_EQ(next_view(start_keeper(), {0}), 1U);
 }
 
-TEST_F(Keepers, InheritNothingFromReplacementsThatNoAnchorKnows) {
+TEST_F(Keepers, InheritNothingFromReplacementsThatAreNotBacked) {
   Desk& first = start_job(3);
   ASSERT_EQ(next_view(first, {0, 1}), 2U);
   ASSERT_EQ(next_view(first, {0}), 3U);
   for (const Rank rank : {1, 2}) replace(first, rank);
   run(first, {1, 2});
   ASSERT_EQ(next_view(start_keeper(), {0}), 4U);
-  see_end_of(first);
   EXPECT_EQ(next_view(start_keeper(), {1, 2}), 0U);
 }
 
@@ -389,15 +403,6 @@ TEST_F(Keepers, AreObsoleteOnlyOnceAllTheirCallersHaveAnotherLog) {
   EXPECT_FALSE(desks.back().is_obsolete());
   run(first, {1, 2}, 4s);
   EXPECT_TRUE(first.is_obsolete());
-}
-
-TEST_F(Keepers, UseNoLegacyTwice) {
-  see_end_of(start_job(5));
-  Desk& second = start_keeper();
-  run(second, all);
-  run(start_keeper(), {3});
-  run(second, {3});
-  EXPECT_EQ(next_view(second, {0, 1, 2, 3}), 1U);
 }
 
 TEST_F(Keepers, TrustALogWithoutViewsOnlyOnceEveryRankCouldHaveObjected) {
@@ -443,32 +448,16 @@ TEST_F(Keepers, LetAStageBeFoundedBeforeTheyHaveLearnedOfAnother) {
   EXPECT_EQ(last_commit(0), 5U);
 }
 
-TEST_F(Keepers, PassOnALegacyThatTheyHaveNotUsed) {
-  see_end_of(start_job(4));
+TEST_F(Keepers, TakeOverFromOneThatHasJustTakenOver) {
+  start_job(3);
   Desk& second = start_keeper();
   run(second, {0, 1});
-  see_end_of(second);
-  EXPECT_EQ(next_view(start_keeper(), {0, 1, 2}), 2U);
+  EXPECT_EQ(next_view(start_keeper(), {1, 2}), 2U);
+  EXPECT_EQ(next_view(second, {0}), 1U);
 }
 
-TEST_F(Keepers, InheritNothingPastOneThatMayStillRun) {
-  see_end_of(start_job(3));
-  run(start_keeper(), {0, 1});
-  EXPECT_EQ(next_view(start_keeper(), {1, 2}), 1U);
-}
-
-TEST_F(Keepers, MakeDoWithHalfOfTheWitnessesIfTheRestAreRestartedAndGone) {
-  see_end_of(start_job(2));
-  Desk& second = start_keeper();
-  run(second, {0});
-  EXPECT_FALSE(offer(second, {Kind::replace, {process(1, 1)}}));
-  for (const wire::Member& doubted : second.doubts(now))
-    second.note_call(doubted, CallResult::gone_from_its_address, now);
-  EXPECT_TRUE(offer(second, {Kind::replace, {process(1, 1)}}));
-}
-
-TEST_F(Keepers, DoNotMakeDoWithHalfOfTheWitnessesBehindAFirewall) {
-  see_end_of(start_job(2));
+TEST_F(Keepers, DoNotMakeDoWithHalfBehindAFirewall) {
+  start_job(2);
   Desk& second = start_keeper();
   run(second, {0});
   wire::Member moved = process(1, 1);
@@ -480,7 +469,6 @@ TEST_F(Keepers, DoNotMakeDoWithHalfOfTheWitnessesBehindAFirewall) {
 TEST_F(Keepers, WinOverARankThatAloneHasAnUnsettledEntry) {
   Desk& first = start_job(3);
   ASSERT_EQ(commit(first, {2}, 1), std::nullopt);
-  see_end_of(first);
   Desk& second = start_keeper();
   ASSERT_EQ(commit(second, {0, 1}, 2), std::nullopt);
   EXPECT_EQ(next_view(second, all), 2U);
@@ -516,7 +504,7 @@ TEST_F(Keepers, ConfirmOnlyOneOfTwoNotesForANumber) {
 }
 
 TEST_F(Keepers, RetireAMemberThatTheyHaveNeverMet) {
-  see_end_of(start_job(4));
+  start_job(4);
   Desk& second = start_keeper();
   for (Member& member : members) member.is_asking = true;
   run(second, {0, 1, 2}, 20s);
@@ -549,7 +537,7 @@ TEST_F(Keepers, RetireNobodyWhoAnswersThemOnTheWordOfOneRank) {
 }
 
 TEST_F(Keepers, ThatAreNewSpareAPausedRankWhichOnlyTheSmallerSideHasLost) {
-  see_end_of(start_job(5));
+  start_job(5);
   Desk& second = start_keeper();
   members[0].unreachable = {1, 2, 3, 4};
   members[1].unreachable = members[2].unreachable = members[3].unreachable =
@@ -630,13 +618,12 @@ TEST_F(Keepers, OfALauncherRetireNoMajorityHoweverLongItIsSilent) {
   EXPECT_LT(members[0].follower.age_of_majority().value_or(1h), 1s);
 }
 
-TEST_F(Keepers, GiveNoLeaseToTheHalfOnTheirOwnHostThatAnotherCanDoWithout) {
-  crowd = 2;
-  Desk& first = start_job(4, /*keepers_host=*/0);
+TEST_F(Keepers, GiveALeaseToHalfOnlyIfTheyAreSitting) {
+  Desk& first = start_job(4);
   run(first, {0, 1}, 20s);
-  EXPECT_GT(members[0].follower.age_of_majority().value_or(1h), 19s);
-  run(first, {2, 3});
-  EXPECT_LT(members[2].follower.age_of_majority().value_or(1h), 1s);
+  EXPECT_LT(members[0].follower.age_of_majority().value_or(1h), 1s);
+  run(start_keeper(), {2, 3});
+  EXPECT_EQ(members[2].follower.age_of_majority(), std::nullopt);
 }
 
 TEST_F(Keepers, GiveNoLeaseForReportsThatWaitedOutTheirOwnPause) {

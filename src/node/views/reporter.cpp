@@ -57,7 +57,7 @@ ViewAgent::Reporter::Reporter(ViewAgent& agent)
   } else if (membership::has_log(agent.job)) {
     line_.emplace(agent.job, agent.secret,
                   [this] { return agent_.is_stopped_ || is_out_of_time(); });
-    if (agent.first_keeper_) line_->begin_at(*agent.first_keeper_);
+    if (agent.first_keeper_) line_->stay_at(*agent.first_keeper_);
   }
 }
 
@@ -162,8 +162,13 @@ membership::Reply ViewAgent::Reporter::call_keeper(const membership::Request& ca
   if (line_) {
     const wire::Endpoint known = line_->answered_at();
     membership::Reply answer = line_->send(call, relays_);
-    if (const auto notice = line_->take_end()) follower_.note_end(*notice);
-    if (std::holds_alternative<membership::reply::Update>(answer)) line_->keep_watch(agent_.self);
+    if (const auto* const update = std::get_if<membership::reply::Update>(&answer)) {
+      line_->keep_lifeline();
+      following_ = update->following;
+      if (update->word.standing == Standing::sure && line_->signal() >= 0) line_->stay_at(line_->answered_at());
+    } else if (std::holds_alternative<membership::reply::Mismatch>(answer)) {
+      following_ = 0;
+    }
     if (line_->answered_at() != known) relay_to_keeper(core_, line_->answered_at());
     return answer;
   }
@@ -180,12 +185,12 @@ bool ViewAgent::Reporter::send(const wire::ViewReport& report) {
     wire::ViewReport timed = report;
     if (line_) timed.call_ms = static_cast<std::uint32_t>(line_->call_time() / 1ms);
     answer = follower_.take(call_keeper(follower_.call_with(std::move(timed))));
+    if (line_ && answer != Follower::Answer::behind) has_news_ = line_->find_a_better_keeper(following_, relays_);
   } catch (const Exception& error) {
     note_trouble(error.what());
     return false;
   }
   if (answer != Follower::Answer::taken) {
-    if (line_ && answer == Follower::Answer::refused) line_->note_standing(Standing::cut_off);
     note_trouble(
         "the job's keeper does not have the log that this rank has followed, as after a restart "
         "of the keeper, and so cannot know who belongs to the job");
@@ -193,7 +198,6 @@ bool ViewAgent::Reporter::send(const wire::ViewReport& report) {
   }
   agent_.has_reported_ = report.uses_views;
   const Standing standing = follower_.word().standing;
-  if (line_) line_->note_standing(standing);
   if (standing == Standing::sure ||
       (standing == Standing::gathering && !report.commit && report.unreachable.empty())) {
     trouble_ = {};

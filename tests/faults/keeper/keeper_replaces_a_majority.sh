@@ -26,8 +26,11 @@ if [old[0].result(keys[0], 15), old[2].result(keys[1], 15)] != ["ok", "ok"]:
     bug("the larger side has stopped")
 for rank in old:
     rank.kill()
-if job.landfall(spares[0], "retire", "--ranks", "2-4", "--dead").returncode != 0:
-    bug("`retire --dead` was refused")
+word = ("retire", "--ranks", "2-4", "--dead")
+if "--last-commit none" not in job.landfall(spares[0], *word).stderr:
+    bug("a majority could have had a keeper of its own, and the command did not ask how far it got")
+if job.landfall(spares[0], *word, "--last-commit", "none").returncode != 0:
+    bug("`retire --dead --last-commit` was refused")
 joined = restart()
 if not all_ok(joined):
     bug(f"the replacements of the dead did not join: {joined}")

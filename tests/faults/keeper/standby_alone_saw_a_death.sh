@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# A model-made test of V11. The keeper's host is lost, and two others run a keeper. Rank 2 is cut off with the second, and dies
-# there. Once the cut has healed, the job must go on with no operator. CONTROL=1: rank 2 lives.
+# A model-made test of V11. The keeper's host is lost, and two others run a keeper. Ranks 2 and 3 of four are cut off with the second, and
+# die there. Once the cut has healed, the job must go on with no operator. CONTROL=1: they live.
 source "$(dirname "$0")/../harness/keepers.sh"
 scenario <<'END'
-job = Job(3, keepers=3, LANDFALL_PEER_TIMEOUT="2s")
+job = Job(4, keepers=3, LANDFALL_PEER_TIMEOUT="2s")
 first, second, lost = job.keeper_hosts
 job.keeper(lost)
 ranks = job.start()
@@ -14,7 +14,8 @@ for host in first, second:
     job.keeper(host)
 need(any(all("hears too few" in view for view in together(ranks, "view")) for _ in range(6)), "a keeper was sure, or not found")
 if not CONTROL:
-    ranks.pop().kill()
+    for _ in range(2):
+        ranks.pop().kill()
 partition()
 def next_view(rank: Process) -> None:
     while rank.do("view", 60).startswith("no_keeper"):

@@ -26,7 +26,6 @@ class Program {
   Program(Stage& stage, Station& station, const protocol::Config& config,
           const membership::Job& job, KeeperHost& keeper, Witness& witness, Duration longest_task);
 
-  void note_keepers_end(const membership::reply::Notice& notice) { follower_.note_end(notice); }
   void close();
   void crash(Station::State state);
 

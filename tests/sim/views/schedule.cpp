@@ -151,11 +151,11 @@ class ViewJob {
     const std::size_t length = random_.one_in(4) ? random_.below(entries.size()) : entries.size();
     for (std::size_t i = 0; i < length; ++i) copy->offer(i, entries[i]);
     world_.trace("the keeper restarts with {} entries", length);
-    restart_keeper(copy, random_.one_in(2));
+    restart_keeper(copy);
     must_go_on_ = false;
   }
 
-  /// Most ranks see it end, so its successor can do without a host that is lost meanwhile.
+  /// Most ranks follow its successor, which can do without a host that is lost meanwhile.
   void lose_a_host_without_a_keeper() {
     log_.refresh();
     if (job().holders().size() < 3 || !hangs().empty()) return;
@@ -269,10 +269,7 @@ class ViewJob {
         &programs_.emplace_back(stage_, station, config_, job(), keeper_, witness_, longest_task_);
   }
 
-  void restart_keeper(const std::shared_ptr<membership::Storage>& storage, bool is_seen = true) {
-    for (Program& program : programs_) {
-      if (is_seen) program.note_keepers_end(keeper_.desk->notice(job().run()));
-    }
+  void restart_keeper(const std::shared_ptr<membership::Storage>& storage) {
     keeper_.desk.emplace(storage, 2);
   }
 

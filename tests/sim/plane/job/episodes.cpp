@@ -8,6 +8,8 @@ namespace {
 constexpr Duration longest_hiccup = 4900ms;
 /// From a silent loss to the next view.
 constexpr Duration time_to_resume = 12s;
+/// The same, if the keeper is lost too.
+constexpr Duration time_to_take_over = 20s;
 /// For which a minority may still take messages.
 constexpr Duration lease = 8s;
 
@@ -48,7 +50,7 @@ Time begin_fault(Cluster& cluster, bool hits_ranks = true) {
   return cluster.witness.fault_began = world().now();
 }
 
-void require_resumption(Cluster& cluster, const Lives& rest, Time fault) {
+void require_resumption(Cluster& cluster, const Lives& rest, Time fault, Duration limit = time_to_resume) {
   const auto have_a_view = [&] {
     return std::ranges::all_of(rest, [&](const Life* life) {
       cluster.witness.require(life->is_running(), "retires_the_fewest", "{} had to go",
@@ -56,9 +58,8 @@ void require_resumption(Cluster& cluster, const Lives& rest, Time fault) {
       return life->view_began > fault;
     });
   };
-  cluster.witness.require(cluster.await(fault + time_to_resume - world().now(), have_a_view),
-                          "resumes_in_time", "the majority has no new view after {} s",
-                          seconds(time_to_resume));
+  cluster.witness.require(cluster.await(fault + limit - world().now(), have_a_view),
+                          "resumes_in_time", "the majority has no new view after {} s", seconds(limit));
 }
 
 void require_same_view(Cluster& cluster, const Lives& lives, std::uint64_t view) {
@@ -194,6 +195,28 @@ void replace_the_keeper(Cluster& cluster) {
                           seconds(time_to_resume));
 }
 
+/// A minority of the ranks goes with it, and another keeper starts at once.
+void lose_the_keepers_host(Cluster& cluster) {
+  Host& old = keeper_of(cluster).host;
+  const auto& hosts = cluster.keeper_hosts();
+  Host& next = *hosts[hosts[0] == &old ? 1 : 0];
+  Hosts side = random().one_in(3) ? Hosts{} : hosts_of_a_minority(cluster);
+  std::erase(side, &next);
+  side.push_back(&old);
+  const auto [lost, rest] = divide(cluster, side);
+  if (lost.empty() || lost.size() >= rest.size()) return;
+  catch_at_work(keeper_of(cluster));
+  const Time fault = begin_fault(cluster, /*hits_ranks=*/false);
+  if (random().one_in(2)) {
+    for (Host* const host : side) cluster.cut_power(*host);
+  } else {
+    cluster.separate(side, Path::cut);
+  }
+  cluster.start_keeper(next);
+  require_resumption(cluster, rest, fault, time_to_take_over);
+  require_standstill(cluster, lost, fault + 100ms);
+}
+
 /// The old process still runs.
 void start_a_rank_twice(Cluster& cluster) {
   Lives rest = cluster.ranks();
@@ -252,6 +275,7 @@ std::span<const Episode> episodes() {
       Episode{"minority", cut_off_a_minority},
       Episode{"minority_with_keeper", cut_off_a_minority_with_the_keeper},
       Episode{"new_keeper", replace_the_keeper},
+      Episode{"keepers_host", lose_the_keepers_host},
       Episode{"second_process", start_a_rank_twice},
       Episode{"storm", storm},
   };
