@@ -108,10 +108,12 @@ Reply Desk::take(request::Report report, Clock::time_point now) {
   return update_for(report, *seat, now);
 }
 
-reply::Update Desk::update_for(const request::Report& report, const Seat& seat, Clock::time_point now) const {
+reply::Update Desk::update_for(const request::Report& report, const Seat& seat,
+                               Clock::time_point now) const {
   const Job& job = seat.arbiter.job();
   reply::Update update{.keeper = identity_,
-                       .word = seat.mandate.word(), .following = seat.mandate.following(),
+                       .word = seat.mandate.word(),
+                       .following = seat.mandate.following(),
                        .entries = job.transcript().bytes_from(report.length)};
   if (seat.arbiter.is_view_over()) update.ended_view = job.view().number;
   const auto since = seat.mandate.answered_since();
@@ -129,7 +131,8 @@ void Desk::note_stranger(Clock::time_point now) {
   constexpr auto time_to_catch_up = 3s;
   const bool has_grown = std::exchange(length_at_strangers_, log_.length()) != log_.length();
   if (has_grown || !strangers_since_) strangers_since_ = now;
-  const bool is_heard = std::ranges::any_of(seats_, [](const auto& each) { return each.second.mandate.hears_anybody(); });
+  const bool is_heard = std::ranges::any_of(
+      seats_, [](const auto& each) { return each.second.mandate.hears_anybody(); });
   is_obsolete_ = now - *strangers_since_ > time_to_catch_up && !is_heard && !log_.abort();
 }
 
@@ -280,8 +283,7 @@ std::uint64_t Desk::following() const {
   std::uint64_t most = settings_.is_launchers ? full_following : 0;
   for (const Job& job : log_.newest_jobs()) {
     const auto seat = seats_.find(job.run());
-    if (seat != seats_.end())
-      most = std::max(most, seat->second.mandate.following());
+    if (seat != seats_.end()) most = std::max(most, seat->second.mandate.following());
   }
   return most;
 }

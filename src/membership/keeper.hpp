@@ -87,7 +87,8 @@ class Keeper {
   Clock::time_point had_room_at_ = Clock::now();
   bool is_unrivalled_ = false;  ///< The folder names another keeper, which is not there.
   Desk desk_;
-  Switchboard lines_{{std::bind_front(&Keeper::answer, this), std::bind_front(&Keeper::note_end, this)}};
+  Switchboard lines_{
+      {std::bind_front(&Keeper::answer, this), std::bind_front(&Keeper::note_end, this)}};
   std::uint64_t sent_news_ = 0;
   std::exception_ptr failure_;                             ///< Of a request in this turn.
   std::map<std::uint64_t, Clock::time_point> next_calls_;  ///< To doubted processes, by life.

@@ -54,7 +54,8 @@ class KeeperLine {
     using Answer = typename Question::Answer;
     Answer answer = expect<Answer>(send(question, relays));
     if constexpr (requires { answer.following; }) {
-      if (find_a_better_keeper(answer.following, relays)) answer = expect<Answer>(send(question, relays));
+      if (find_a_better_keeper(answer.following, relays))
+        answer = expect<Answer>(send(question, relays));
     }
     require_the_same_keeper();
     return answer;
@@ -99,7 +100,8 @@ class KeeperLine {
   /// Gives up once nothing has moved for `patience`.
   std::optional<Reply> await_answer(Clock::duration patience);
   /// The following and the identity of each that answers soon. It ends once one's is full.
-  std::vector<std::pair<std::uint64_t, std::uint64_t>> inquire(const bootstrap::Endpoints& others, const Relays& relays);
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> inquire(const bootstrap::Endpoints& others,
+                                                               const Relays& relays);
   void read_folder();
   bootstrap::Endpoints resolve();
 

@@ -116,7 +116,7 @@ bool Mandate::hears_a_majority(Clock::time_point since, const Lives& going) cons
 
 /// A job's first keeper needs every holder, since a writer to a folder that names no keeper asks
 /// only one whether it has had any. And each side of a cut may have ended the other's processes in
-/// such a folder of its own, so there a tie goes to the lowest rank.
+/// such a folder of its own, so a tie goes to the lowest rank, if no other keeper has its vote.
 void Mandate::take_over() {
   const auto vote = [this](const wire::Member& process) {
     // A rank that has yet to hear who the holders are could vote for others at the next keeper.
@@ -131,8 +131,8 @@ void Mandate::take_over() {
     const bool has_closed = is_dead(founder) && !excused_.contains(founder.life);
     return !founder.is_vacancy() && !has_closed;
   });
-  const bool wins_a_tie =
-      is_first && lowest != job_.founders().end() && vote(*lowest) == Vote::in_favour;
+  const bool wins_a_tie = is_first && !has_had_a_keeper_ && lowest != job_.founders().end() &&
+                          vote(*lowest) == Vote::in_favour;
   is_sure_ = (!is_first || missing.empty()) &&
              carries(job_, backed_, job_.changes(), vote, wins_a_tie ? Tie::wins : Tie::loses);
   follows_a_sure_keeper_ |= is_sure_;
@@ -257,8 +257,7 @@ std::optional<Entry> Mandate::permit(std::optional<Entry> decision, Clock::time_
   const bool is_certain = retires && std::ranges::all_of(decision->members, has_ended);
   lacks_a_majority_ = !is_certain && (!leaves_a_majority(*decision, going, now) ||
                                       !hears_a_majority(now - longest_silence, going));
-  if (lacks_a_majority_ || (!going.empty() && awaits_an_outages_end(now)))
-    return std::nullopt;
+  if (lacks_a_majority_ || (!going.empty() && awaits_an_outages_end(now))) return std::nullopt;
   if (retires && going.empty()) decision->number = Entry::witnessed;
   return decision;
 }
@@ -307,7 +306,7 @@ bool Mandate::admit(const Entry& entry, Clock::time_point now) {
     doubts_until_ = now + 1s;
     return false;
   }
-  for (const wire::Member& member : replaces && is_sure_ ? entry.members : Roster{})
+  for (const wire::Member& member : replaces&& is_sure_ ? entry.members : Roster{})
     joining_.insert(member.life);
   return true;
 }

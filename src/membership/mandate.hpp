@@ -122,7 +122,7 @@ class Mandate {
   bool is_sure_;
   bool has_had_a_keeper_;
   bool follows_a_sure_keeper_ = is_sure_;  ///< This one counts too, once it has been sure.
-  bool awaits_a_member_ = false;  ///< And not only processes that have yet to ask for a view.
+  bool awaits_a_member_ = false;   ///< And not only processes that have yet to ask for a view.
   bool lacks_a_majority_ = false;  ///< For the last decision.
   std::optional<Clock::time_point> answered_since_;
   std::uint32_t heard_ = 0;

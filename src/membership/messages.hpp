@@ -14,9 +14,9 @@
 // log's own format. A message's place in `Request` or `Reply` is its number on the wire.
 namespace landfall::membership {
 
-/// A keeper's *following* is this if it is sure and hears a majority. Otherwise its upper half counts
-/// the holders that it has seen end, which no other keeper can do without, and its lower half those
-/// that it hears.
+/// A keeper's *following* is this if it is sure and hears a majority. Otherwise its upper half
+/// counts the holders that it has seen end, which no other keeper can do without, and its lower
+/// half those that it hears.
 inline constexpr std::uint64_t full_following = UINT64_MAX;
 
 /// How far the ranks of a job stand behind its log.
@@ -187,8 +187,7 @@ struct Vigil {
 
 }  // namespace request
 
-using Request =
-    std::variant<request::Read, request::Offer, request::Report, request::Restore, request::Inquire,
-                 request::Ends, request::Census, request::Vigil>;
+using Request = std::variant<request::Read, request::Offer, request::Report, request::Restore,
+                             request::Inquire, request::Ends, request::Census, request::Vigil>;
 
 }  // namespace landfall::membership

@@ -65,7 +65,7 @@ struct ViewReport {
   std::uint32_t call_ms = 0;  ///< How long the keeper's answers have lately taken.
   bool uses_views = true;     ///< Until its program does, the report is only a pledge.
   bool knows_a_sure_keeper = false;  ///< One has given it all that was backed by then.
-  bool knows_more = false;  ///< A fence has told it of an ending that its copy of the log lacks.
+  bool knows_more = false;   ///< A fence has told it of an ending that its copy of the log lacks.
   std::uint64_t backed = 0;  ///< So many of its changes, as far as a keeper has told it.
   /// The keeper's round, once every holder that has not provably run since then is in the lists.
   std::uint64_t answered_round = 0;
@@ -73,9 +73,8 @@ struct ViewReport {
   bool operator==(const ViewReport&) const = default;
   static auto fields(auto& m) {
     return std::tie(m.changes, m.view, m.is_over, m.is_ready, m.peer_timeout_ms, m.unreachable,
-                    m.closed, m.broken, m.commit, m.keeper, m.term, m.is_settling,
-                    m.call_ms, m.uses_views, m.knows_a_sure_keeper, m.knows_more, m.backed,
-                    m.answered_round);
+                    m.closed, m.broken, m.commit, m.keeper, m.term, m.is_settling, m.call_ms,
+                    m.uses_views, m.knows_a_sure_keeper, m.knows_more, m.backed, m.answered_round);
   }
 };
 

@@ -102,7 +102,8 @@ class Callers {
                                         : std::nullopt,
             .keeper = script_.mostly(identity),
             .term = script_.mostly<std::uint64_t>(1),
- .knows_a_sure_keeper = script_.one_in(2), .backed = script_.below(4)};
+            .knows_a_sure_keeper = script_.one_in(2),
+            .backed = script_.below(4)};
   }
 
   RankSet some_ranks() {

@@ -209,6 +209,8 @@ TEST_F(Keepers, AreNotElectedByReplacementsThatTheSittingOneLeavesOut) {
   run(first, {0});
   ASSERT_EQ(backed_changes(first), 4U);
   Desk& second = start_keeper(first.log().length());
+  // Its answer is lost, so rank 0 stays with the first.
+  second.answer(members[0].follower.call_with({}), now);
   run(second, {1, 2});
   EXPECT_EQ(members[1].follower.word().standing, Standing::unsure);
   run(second, all);

@@ -1,49 +1,35 @@
-/* Several keepers for one job (src/membership/mandate.cpp and follower.cpp).
+/* Keepers that take over from each other, as src/membership/mandate.cpp and follower.cpp do it.
+ * majority.pml has the rule by itself. This adds old disks, diverging copies, and the votes that
+ * count for less.
  *
- * A log is a number, with one digit for each entry: it retires a rank, or admits the newcomer, or is
- * a decision, which stands for a view or a commit. Keeper 0 has founded the job, and shares a host
- * with rank 0. Each later one starts at any time with any beginning of an earlier one's log, which
- * covers empty and old disks, and the earlier ones may run on. A keeper's number is its term. The
- * model has no clocks. Any rank may call any keeper or none, and a keeper may retire anybody, which
- * covers every partition and pause. Ranks may see a keeper end. Up to DEATHS ranks die, and the
- * keeper that each last called may see that. The operator may say of the first that it is dead and
- * has not gone on alone, if that is true. With NEWCOMER, one keeper may admit a fourth process.
- * NO_LEGACIES leaves out the ends of keepers, which makes room for a deeper search.
+ * A log is a number, with one digit for each entry: it retires a founder, admits a newcomer, or is a
+ * decision, which stands for a view or a commit. Keeper 0 has founded the job. A later one starts at
+ * any time with any beginning of an earlier one's log, and the earlier ones run on. A keeper's number
+ * is its term. There are no clocks: any rank may call any keeper or none, and an answer may be lost.
+ * The last DEATHS founders may die, and the keeper that each followed may see that. With EXCUSES, the operator
+ * may tell a keeper that a rank is dead, if that keeper has every decision that was settled.
  *
- * With LATE_KEEPERS the job has begun without one, and keeper 0 never runs. Before a keeper starts
- * on a copy of the folder from that time, commands may retire any ranks there.
+ * With LATE_KEEPERS the job has begun without one, and keeper 0 never runs. A keeper then starts on a
+ * copy of the folder in which commands have retired any ranks.
  *
- * It checks that of any two logs on which ranks have relied, one is a beginning of the other. So no
- * view's number is given out twice, and no commit that has succeeded is lost.
+ * It checks that of any two logs that were backed or settled, one is a beginning of the other. An
+ * excuse may undo a change that only the dead had, so with EXCUSES it checks only the settled.
  *
  * Each of these switches removes one rule:
- *   NO_TERMS         A rank goes back to an earlier keeper.
- *   NO_SETTLING      A rank relies on an entry as soon as its own copy has it.
- *   NO_ANCHORS       A keeper goes on with the ranks of its own host, unknown to all others.
- *   TRUST_OLD_LOG    A keeper that finds a founding in its storage is sure.
- *   RESTART_VOUCHES  A rank is excused by its restart, or by the word that it is dead.
- *   RETIRE_VOUCHES   The operator's command excuses a rank that is alive.
- *   MOST_VOUCH       A keeper is sure once most ranks have pledged.
- *   REFUSAL_IS_DEATH An anchor whose host refuses calls is dead. A firewall can do that to any.
- *   ANY_END_COUNTS   An anchor that is truly dead is not needed, whichever keeper saw it end.
- *   NO_GATE          A command writes to an old copy of the log while no keeper runs on it.
- *   EARLY_ANCHOR     The newcomer is an anchor before any other has heard of it.
- *   EXCUSES_ADD_UP   A keeper does without the old one's host and a dead rank at once.
- *   NO_WITNESS       A command writes to a folder that names no keeper, whatever the ranks know.
- *   FEW_FOUNDERS     A job's first keeper needs only the ranks that its own log has left.
- *   WORD_IS_ENOUGH   A keeper is sure before the others have the retirement of an excused rank.
- *   TRUST_UNHEARD    A keeper does without ranks of whose retirement no anchor has heard. That
- *                    rule would make up for NO_GATE and NO_WITNESS. A witness then always hears.
- * MAJORITIES is another design: most ranks must hold each entry, and most make a keeper sure.
- * With SHOW_TAKEOVER it fails once a later keeper has gone on without rank 0, and with
- * SHOW_MINORITY once one rank has gone on alone, which shows that they can.
+ *   NO_TERMS        A rank goes back to an earlier keeper.
+ *   TRUST_OLD_LOG   A keeper that finds a founding in its storage is sure.
+ *   TRUST_ANY_ENTRY It takes all the changes in its log for backed.
+ *   NO_WITNESS      A command writes to a folder that names no keeper, whatever the ranks know.
+ *   FIRST_TIES_WIN  Half of the founders are enough for a first keeper, with or without the lowest.
+ * With SHOW_TAKEOVER it fails once a later keeper has settled a decision without all the founders.
  */
 #include "check.pml"
 
-#ifdef NEWCOMER
-#define RANKS 4
-#else
-#define RANKS 3
+#ifndef FOUNDERS
+#define FOUNDERS 3
+#endif
+#ifndef NEWCOMERS
+#define NEWCOMERS 0
 #endif
 #ifndef KEEPERS
 #define KEEPERS 2
@@ -52,271 +38,202 @@
 #define ENTRIES 2
 #endif
 #ifndef DEATHS
-#define DEATHS 1
+#define DEATHS 0
 #endif
-#ifdef MAJORITIES
-#define MOST_VOUCH
-#endif
-#define EVERYONE (only(RANKS) - 1)
-#define FOUNDERS 7
-#define ADMISSION 4 /* The digits 1 to 3 retire a founder. */
-#define DECISION 5 /* Plus the keeper's number. */
-#define digit(log, i) (((log) >> (3 * (i))) & 7)
-#define start_of(log, count) ((log) & (only(3 * (count)) - 1))
-#define length_of(log) (((log) > 0) + ((log) > 7) + ((log) > 63) + ((log) > 511))
+#define RANKS (FOUNDERS + NEWCOMERS)
+#define ALL_FOUNDERS (only(FOUNDERS) - 1)
+#define DECISION 8 /* Plus the keeper's number. A lower digit is one more than the rank that it names. */
+#define digit(log, i) (((log) >> (4 * (i))) & 15)
+#define start_of(log, count) ((log) & (only(4 * (count)) - 1))
+#define length_of(log) (((log) > 0) + ((log) > 15) + ((log) > 255))
 #define begins(log, start) (start_of(log, length_of(start)) == (start))
-#define named_by(log, i) (only(digit(log, i)) >> 1)
-#define named_in(log) (named_by(log, 0) | named_by(log, 1) | named_by(log, 2) | named_by(log, 3))
-#define holders(log) (EVERYONE & (FOUNDERS ^ named_in(log)))
-#define living(k) (holders(log[k]) & ~ended[k] & ~excused)
-#define count_of(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3))
-#define spares_its_host(k) (k == 0 && count_of(holders(log[k]) & ~1) >= 2)
-#define append(entry) log[k] = log[k] | ((entry) << (3 * length_of(log[k])))
+#define named_by(log, i) ((only(digit(log, i)) >> 1) & (only(RANKS) - 1))
+#define named_in(log) (named_by(log, 0) | named_by(log, 1) | named_by(log, 2))
+#define holders(log) (ALL_FOUNDERS ^ named_in(log))
+#define last_change(log) (named_by(log, 2) -> 3 : (named_by(log, 1) -> 2 : named_by(log, 0) != 0))
+#define ends_with_a_decision(log) (last_change(log) < length_of(log))
+#define count_of(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4))
 
-hidden byte one_history, nobody_takes_over, no_minority_goes_on;
-hidden byte q, witnesses, copies, missing;
+hidden byte one_history, nobody_takes_over;
+hidden byte at, counted, is_enough, in_favour, abstaining;
+hidden short offered;
 
-/* The keepers. Sets of them are bit masks too. */
 short log[KEEPERS];
-byte pledged[KEEPERS], anchors[KEEPERS], ended[KEEPERS], heard_by_any[KEEPERS];
-byte started = 1, running = 1, sure = 1;
+/* `pledged` have all the log's changes, and `have_it` all its entries. */
+byte backed[KEEPERS], pledged[KEEPERS], have_it[KEEPERS];
+byte seen_dead[KEEPERS], excused[KEEPERS], joining[KEEPERS];
+byte started = 1;
+#ifdef LATE_KEEPERS
+byte sure;
+#else
+byte sure = 1;
+#endif
 
-/* The ranks. A legacy is one more than the log with which a keeper was seen to end. */
-short copy[RANKS], legacy[RANKS], next_legacy[RANKS];
-byte term[RANKS];
-byte heard[RANKS]; /* So many entries are known to every keeper that can rely on its pledge. */
-byte moved; /* Those that have left a keeper which has their pledge. */
-byte spared, next_spared; /* Those whose keeper has said that it does nothing with rank 0 alone. */
-byte dead, excused, present = FOUNDERS, veterans = FOUNDERS;
-byte fenced[RANKS], has_met_a_keeper, knows_a_sure_keeper; /* Only with LATE_KEEPERS. */
+short copy[RANKS];
+byte term[RANKS], known_backed[RANKS];
+byte fenced[RANKS]; /* The retirements that a command has told it of. */
+byte dead, knows_a_sure_keeper;
+byte told_of_one; /* The keepers to which such a rank has reported. */
+byte has_a_rival; /* Those that have heard of any other keeper. */
 short relied_on;
 
-inline choose_anchors() {
-  anchors[k] = living(k) & (spares_its_host(k) -> ~1 : EVERYONE)
+inline rely_on(entries) {
+  check(one_history, begins(entries, relied_on) || begins(relied_on, entries));
+  relied_on = max(relied_on, entries)
 }
 
-inline rely() {
-  check(one_history, begins(log[k], relied_on) || begins(relied_on, log[k]));
-  relied_on = max(relied_on, log[k]);
-  veterans = veterans | holders(log[k]);
+/* membership::carries */
+inline count(tie) {
+  is_enough = true;
+  for (at : backed[k] .. length_of(log[k])) {
+    counted = holders(start_of(log[k], at)) & ~seen_dead[k] & ~joining[k];
+    is_enough = is_enough && ((counted & ~in_favour & ~abstaining) == 0 ||
+                              2 * count_of(counted & in_favour) + (tie) > count_of(counted))
+  }
+}
+
+inline take_over() {
+  in_favour = pledged[k] & holders(log[k]) & ~excused[k];
+  abstaining = excused[k];
+  abstaining = abstaining | (in_favour & ~ALL_FOUNDERS & ~knows_a_sure_keeper);
+  in_favour = in_favour & ~abstaining;
+#ifdef FIRST_TIES_WIN
+  count(!has(told_of_one | has_a_rival, k));
+#else
+  count(!has(told_of_one | has_a_rival, k) && has(in_favour, 0));
+#endif
+  is_enough = is_enough && (has(told_of_one, k) ||
+                            (holders(log[k]) & ~in_favour & ~abstaining & ~seen_dead[k]) == 0);
+#ifdef TRUST_OLD_LOG
+  is_enough = true;
+#endif
+  sure = sure | (is_enough -> only(k) : 0);
+  told_of_one = told_of_one | sure
+}
+
+inline back_and_settle() {
+  in_favour = pledged[k] & holders(log[k]) & ~excused[k];
+  abstaining = excused[k];
+  count(1);
+  if
+  :: is_enough && backed[k] < last_change(log[k]) ->
+     backed[k] = last_change(log[k]);
+#ifndef EXCUSES
+     rely_on(start_of(log[k], backed[k]))
+#endif
+  :: else
+  fi;
+  if
+  :: backed[k] >= last_change(log[k]) && ends_with_a_decision(log[k]) && holders(log[k]) != 0 &&
+     (holders(log[k]) & ~have_it[k]) == 0 ->
+     rely_on(log[k]);
 #ifdef SHOW_TAKEOVER
-  check(nobody_takes_over, k == 0 || has(pledged[k] | excused, 0) || !has(running, 0));
+     check(nobody_takes_over, k == 0 || holders(log[k]) == ALL_FOUNDERS);
 #endif
-#ifdef SHOW_MINORITY
-  check(no_minority_goes_on, count_of(holders(log[k])) > 1);
-#endif
+  :: else
+  fi
 }
 
-#ifdef LATE_KEEPERS
-#define hears_as_an_anchor(r, k) (has(sure, k) || !has(moved, r))
+inline change_log(entries) {
+  offered = entries;
+  pledged[k] = (named_in(offered) == named_in(log[k]) -> pledged[k] : 0);
+  have_it[k] = 0;
+  log[k] = offered
+}
+#define append(entry) change_log(log[k] | ((entry) << (4 * length_of(log[k]))))
+
+inline report() {
+  backed[k] = max(backed[k], known_backed[r]);
+  has_a_rival = has_a_rival | (term[r] != 0 && term[r] != k && !has(told_of_one, k) -> only(k) : 0);
+  joining[k] = joining[k] & ~only(r);
+  told_of_one = told_of_one | (has(knows_a_sure_keeper, r) -> only(k) : 0);
+  is_enough = has(sure, k) || has(knows_a_sure_keeper, r) || (fenced[r] & ~named_in(copy[r])) == 0;
+  is_enough = is_enough && term[r] == k && named_in(copy[r]) == named_in(log[k]);
+  pledged[k] = pledged[k] | (is_enough -> only(r) : 0);
+  have_it[k] = have_it[k] | (is_enough && copy[r] == log[k] && ends_with_a_decision(log[k]) -> only(r) : 0)
+}
+
+inline take_answer() {
+  term[r] = k; copy[r] = log[k];
+  if
+  :: has(sure, k) ->
+     known_backed[r] = max(known_backed[r], backed[k]);
+     knows_a_sure_keeper = knows_a_sure_keeper | only(r)
+  :: else
+  fi
+}
+
+#ifdef NO_TERMS
+#define may_call true
 #else
-#define hears_as_an_anchor(r, k) (has(sure, k) && (has(veterans & ~1, r) || log[k] == relied_on))
+#define may_call (term[r] <= k)
 #endif
-
-/* Whichever of the two has less of the log is given the rest. */
-inline call() {
-  if
-  :: term[r] != k ->
 #ifdef LATE_KEEPERS
-     moved = moved | (pledged[term[r]] & only(r));
-#endif
-     term[r] = k; legacy[r] = next_legacy[r];
-     spared = (spared & ~only(r)) | (next_spared & only(r))
-  :: else
-  fi;
-  log[k] = max(log[k], copy[r]); copy[r] = log[k];
-#ifndef TRUST_UNHEARD
-  heard[r] = (k < KEEPERS - 1 && hears_as_an_anchor(r, k) -> length_of(log[k]) : heard[r]);
-  heard_by_any[k] = (has(sure, k) || !has(holders(log[k]), r) -> heard_by_any[k] :
-                     (hears_as_an_anchor(r, k) -> length_of(log[k]) : max(heard_by_any[k], heard[r])));
-#endif
-  next_legacy[r] = 0;
-  next_spared = (next_spared & ~only(r)) | (spares_its_host(k) -> only(r) : 0);
-  pledged[k] = pledged[k] |
-               ((fenced[r] & holders(log[k])) == 0 || has(sure, k) || has(knows_a_sure_keeper, r) -> only(r) : 0);
-#ifdef LATE_KEEPERS
-#ifndef NO_WITNESS
-  has_met_a_keeper = has_met_a_keeper | only(r);
-#endif
-  knows_a_sure_keeper = knows_a_sure_keeper | (has(sure, k) -> only(r) : 0);
-#endif
-#ifdef NO_SETTLING
-  if
-  :: has(sure, k) -> rely()
-  :: else
-  fi
-#endif
-}
-
-/* Three ranks can tie only as one against one. */
-#define outnumbers(ours, rivals) (((rivals) & ~excused) == 0 || count_of(ours) + ((ours) != 0 && (ours) < (rivals)) > count_of(rivals))
-#if defined(LATE_KEEPERS) && !defined(FEW_FOUNDERS)
-#define has_no_rivals(k) ((pledged[k] & holders(log[k]) & knows_a_sure_keeper) != 0 || outnumbers(living(k), EVERYONE & ~(living(k) | ended[k])))
+#define runs(k) (k > 0 && k < started)
 #else
-#define has_no_rivals(k) true
+#define runs(k) (k < started)
 #endif
-
-/* Rank r is the witness, and may get the fence. */
-inline retire_without_a_keeper() {
-  select(r : 0 .. RANKS - 1);
-  if
-  :: log[k] == 0 && !has(dead | has_met_a_keeper, r) ->
-     append((r + 1) % 3 + 1);
-     if
-     :: append((r + 2) % 3 + 1)
-     :: skip
-     fi;
-     if
-     :: fenced[r] = fenced[r] | named_in(log[k])
-#ifndef TRUST_UNHEARD
-     :: skip
-#endif
-     fi
-  :: skip
-  fi
-}
-
-inline count_pledges() {
-  missing = holders(log[k]) & ~pledged[k] & ~ended[k];
-#ifndef TRUST_UNHEARD
-  missing = missing | (holders(start_of(log[k], heard_by_any[k])) & ~holders(log[k]) & ~ended[k]);
-#endif
-  witnesses = 0;
-  for (q : 0 .. RANKS - 1) {
-    witnesses = witnesses + (has(holders(log[k]) & pledged[k], q) && term[q] == k && legacy[q] == legacy[r])
-  }
-  if
-#ifdef WORD_IS_ENOUGH
-  :: (missing & ~excused) == 0 ||
-#else
-  :: (missing & ~excused) == 0 && has(missing & holders(log[k]) & FOUNDERS, r) && length_of(log[k]) < ENTRIES ->
-     append(r + 1); pledged[k] = 0
-  :: (missing & (~excused | (holders(log[k]) & FOUNDERS))) == 0 ||
-#endif
-#ifdef MOST_VOUCH
-     2 * count_of(pledged[k]) > RANKS ||
-#endif
-     (missing == 1 && pledged[k] != 0 && (holders(log[k]) & ~spared) == 1 && holders(log[k]) != 1) ||
-#ifdef EXCUSES_ADD_UP
-     ((missing & ~excused) == 1 && pledged[k] != 0 && (pledged[k] & ~spared) == 0) ||
-#endif
-     (legacy[r] > 0 && has(veterans & ~(spared & 1), r) && begins(log[k], legacy[r] - 1) && 2 * witnesses > count_of(holders(legacy[r] - 1))) ->
-     sure = sure | only(k); heard_by_any[k] = 0; choose_anchors()
-  :: else
-  fi
-}
-
-inline settle() {
-  copies = 0;
-  for (q : 0 .. RANKS - 1) {
-    copies = copies | (has(pledged[k], q) && term[q] == k && copy[q] == log[k] -> only(q) : 0)
-  }
-  missing = anchors[k] & ~ended[k] & ~excused;
-#ifdef ANY_END_COUNTS
-  missing = missing & ~dead;
-#endif
-#ifdef REFUSAL_IS_DEATH
-  missing = missing & holders(log[k]);
-#endif
-  if
-  :: (anchors[k] & holders(log[k]) & copies) != 0 -> choose_anchors()
-  :: (anchors[k] & holders(log[k]) & copies) == 0 && missing == 0 ->
-     anchors[k] = (k == 0 && !has(anchors[k] | ended[k] | excused, 0) -> 1 : living(k))
-  :: else
-  fi;
-  if
-  :: (holders(log[k]) & ~copies) == 0 &&
-#ifndef NO_ANCHORS
-     (holders(log[k]) & anchors[k]) != 0 &&
-#endif
-#ifdef MAJORITIES
-     2 * count_of(holders(log[k])) > RANKS &&
-#endif
-     (holders(log[k]) & ~dead) != 0 -> rely(); choose_anchors()
-  :: else
-  fi
-}
-
-inline end_keeper() {
-  running = running & ~only(k);
-  for (r : 0 .. RANKS - 1) {
-    if
-    :: term[r] == k -> next_legacy[r] = (has(sure, k) -> log[k] + 1 : legacy[r])
-    :: skip
-    fi
-  }
-  pledged[k] = 0; anchors[k] = 0; ended[k] = 0; heard_by_any[k] = 0; sure = sure & ~only(k)
-}
 
 active proctype world() {
   byte r, k;
-#ifdef LATE_KEEPERS
-  running = 0; sure = 0;
-#else
-  pledged[0] = FOUNDERS; next_spared = FOUNDERS;
-  choose_anchors();
-#endif
+  told_of_one = sure;
 end:
   do
   :: atomic {
        select(r : 0 .. RANKS - 1);
        select(k : 0 .. KEEPERS - 1);
        if
-       :: has(running, k) && has(present & ~dead, r) &&
-#ifndef NO_TERMS
-          term[r] <= k &&
-#endif
-          (begins(log[k], copy[r]) || begins(copy[r], log[k])) -> d_step { call() }
-       :: has(running & ~sure, k) && has_no_rivals(k) -> d_step { count_pledges() }
-       :: has(running & sure, k) && r == 0 -> d_step { settle() }
-       :: has(running & sure, k) && length_of(log[k]) < ENTRIES && has(holders(log[k]), r) ->
+       :: runs(k) && !has(dead, r) && may_call && (r < FOUNDERS || has(named_in(copy[r]), r)) ->
           if
-          :: has(FOUNDERS, r) -> append(r + 1)
-          :: append(DECISION + k)
-#ifdef NEWCOMER
-          :: present == FOUNDERS ->
-             append(ADMISSION); present = EVERYONE; copy[3] = log[k]; term[3] = k;
-#ifdef EARLY_ANCHOR
-             anchors[k] = anchors[k] | only(3)
-#endif
-#endif
-          fi
-#ifndef NO_LEGACIES
-       :: has(running, k) && r == 0 && k < KEEPERS - 1 -> end_keeper()
-#endif
-       :: k == started ->
-          if
-          :: log[k] = start_of(log[k - 1], r)
-          :: log[k] = start_of(log[0], r)
-          fi;
-#ifdef NO_GATE
-          if
-          :: log[k] == 0 -> append(2); append(3)
+          :: begins(log[k], copy[r]) ->
+             d_step { report() }
+             if
+             :: d_step { take_answer() }
+             :: skip
+             fi
+          :: copy[r] != log[k] && begins(copy[r], log[k]) -> d_step { change_log(copy[r]) }
+          /* It drops a decision that a sure keeper has done without. */
+          :: !begins(log[k], copy[r]) && has(sure, k) && ends_with_a_decision(copy[r]) &&
+             !begins(copy[r], log[k]) ->
+             term[r] = k; copy[r] = start_of(copy[r], length_of(copy[r]) - 1)
           :: skip
-          fi;
+          fi
+       :: k < started && started < KEEPERS && r <= length_of(log[k]) ->
+          log[started] = start_of(log[k], r);
+#ifdef TRUST_ANY_ENTRY
+          backed[started] = last_change(log[started]);
 #endif
+          started++
 #ifdef LATE_KEEPERS
-          retire_without_a_keeper();
-#endif
-          started++; running = running | only(k);
-#ifdef TRUST_OLD_LOG
-          sure = sure | only(k); choose_anchors()
-#endif
-       :: k == term[r] && has(present & ~dead, r) && count_of(dead) < DEATHS ->
-          dead = dead | only(r);
+       :: k == started && length_of(log[k]) < ENTRIES && !has(named_in(log[k]), r) ->
+          append(r + 1);
+#ifndef NO_WITNESS
+          select(r : 0 .. RANKS - 1);
           if
-          :: has(pledged[k], r) -> ended[k] = ended[k] | only(r)
-#ifdef RESTART_VOUCHES
-          :: excused = dead
-#elif defined(LATE_KEEPERS)
-          :: relied_on == 0 -> excused = dead
-#else
-          :: dead == only(r) && holders(relied_on) != dead -> excused = dead
+          :: has(holders(log[k]), r) && term[r] == 0 -> fenced[r] = fenced[r] | named_in(log[k])
+          :: else -> log[k] = start_of(log[k], length_of(log[k]) - 1)
+          fi
 #endif
+       :: k == started && r == 0 -> started++
+#endif
+       :: runs(k) && !has(sure, k) && r == 0 -> d_step { take_over() }
+       :: has(sure, k) && r == 0 -> d_step { back_and_settle() }
+       :: has(sure, k) && length_of(log[k]) < ENTRIES && r == 0 -> append(DECISION + k)
+       :: has(sure, k) && length_of(log[k]) < ENTRIES && !has(named_in(log[k]), r) &&
+          (r < FOUNDERS || copy[r] == 0) ->
+          append(r + 1);
+          if
+          :: r >= FOUNDERS -> copy[r] = log[k]; joining[k] = joining[k] | only(r)
+          :: else
+          fi
+       :: k == term[r] && r < FOUNDERS && r >= FOUNDERS - DEATHS && !has(dead, r) ->
+          dead = dead | only(r); copy[r] = 0; known_backed[r] = 0;
+          if
+          :: seen_dead[k] = seen_dead[k] | only(r)
           :: skip
           fi
-#ifdef RETIRE_VOUCHES
-       :: k == 0 -> excused = excused | only(r)
+#ifdef EXCUSES
+       :: k > 0 && runs(k) && has(dead, r) && begins(log[k], relied_on) -> excused[k] = excused[k] | only(r)
 #endif
        :: skip
        fi;

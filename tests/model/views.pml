@@ -10,16 +10,13 @@
  * which has succeeded comes before every later view. A rank need not wait for its commit, which may
  * stay pending after the rank has its entry, and must still count in no other view.
  *
- * With RESTARTS=2 there is a third keeper, and ranks may see a keeper end.
+ * Ranks rely on an entry at once here, so a restarted keeper needs them all. keepers.pml has the
+ * settling that lets a majority do.
  *
  * Each of these switches removes one rule:
  *   NO_DIGEST         A report counts although its rank knows entries that the keeper does not.
  *   TRUST_OLD_LOG     A restarted keeper decides before all its ranks have reported.
- *   MAJORITY_VOUCHES  It waits only for most of them.
  *   TRUST_ONE_COPY    It is sure once one rank has given it the entries that it lacked.
- *   ONE_WITNESS       It is sure once one rank has seen the last keeper end with that log.
- *   ANY_HEIR          A witness tells every later keeper of that end, and not only the first.
- *   UNSURE_LEGACY     The end of a keeper that was not sure counts too.
  *   KEEP_OLD_REPORTS  A report of readiness still counts after its view has begun.
  *   LATE_COMMITS      A commit is entered although its view is over.
  *   UNNAMED_VIEW      A commit counts for the newest view in its rank's copy.
@@ -36,16 +33,13 @@
 /* The digits 1 to RANKS retire a rank. */
 #define VIEW 6
 #define COMMIT 7
-#ifndef RESTARTS
-#define RESTARTS 1
-#endif
 #define EVERYONE (only(RANKS) - 1)
 #define digit(log, i) (((log) >> (3 * (i))) & 7)
 #define start_of(log, count) ((log) & (only(3 * (count)) - 1))
 
 hidden byte views_agree, members_have_asked, commit_is_kept, no_restarted_keeper_decides;
 hidden byte commit_is_in_its_view;
-hidden byte i, holders, views, view_end, commits_in_first, witnesses;
+hidden byte i, holders, views, view_end, commits_in_first;
 
 /* The keeper. */
 short log;
@@ -53,7 +47,6 @@ byte length;
 byte vouched = EVERYONE;
 bool is_sure = true;
 byte restarts;
-byte testified; /* The witnesses whose legacy its log has covered. */
 byte ready_in[RANKS]; /* One more than the view in which the rank last reported itself ready. */
 byte commit_view; /* Of the commit that it has been asked for, or 0. */
 
@@ -62,9 +55,6 @@ short copy[RANKS];
 byte copied[RANKS];
 byte taken[RANKS];
 byte asking = EVERYONE;
-/* One more than the log with which a rank has seen a keeper end, and who has spoken to one since. */
-short legacy[RANKS];
-byte has_heir;
 bool is_committing, has_committed;
 short given[ENTRIES + 1]; /* The log up to each view that some rank has been given. */
 
@@ -115,10 +105,6 @@ inline learn(r) {
 inline report(r) {
   read(copy[r], copied[r]);
   vouched = vouched | only(r);
-  for (i : 0 .. length) {
-    testified = testified | (legacy[r] == start_of(log, i) + 1 -> only(r) : 0)
-  }
-  has_heir = has_heir | (legacy[r] != 0 -> only(r) : 0);
   ready_in[r] = (has(asking, r) -> views + 1 : 0);
 #ifdef UNNAMED_VIEW
   commit_view = (r == 0 && is_committing -> views : commit_view)
@@ -149,8 +135,6 @@ inline begin_view() {
   fi
 }
 
-#define count_of(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3))
-
 active proctype world() {
   byte r, q;
   bool is_due;
@@ -173,7 +157,7 @@ end:
        :: copied[r] > length && start_of(copy[r], length) == log ->
           log = copy[r]; length = copied[r];
 #ifndef TRUST_ONE_COPY
-          is_sure = false; vouched = 0; testified = 0;
+          is_sure = false; vouched = 0;
 #else
           is_sure = true;
 #endif
@@ -185,28 +169,8 @@ end:
           read(log, length);
 #if defined(TRUST_OLD_LOG)
           is_sure = true;
-#elif defined(MAJORITY_VOUCHES)
-          is_sure = is_sure || 2 * count_of(holders & vouched) > count_of(holders);
-#elif defined(ONE_WITNESS)
-          is_sure = is_sure || (holders & ~vouched) == 0 || (holders & testified) != 0;
 #else
           is_sure = is_sure || (holders & ~vouched) == 0;
-          if
-          :: has(holders & testified, r) ->
-             witnesses = 0;
-             for (q : 0 .. RANKS - 1) {
-               witnesses = witnesses + (has(holders & testified, q) && legacy[q] == legacy[r])
-             }
-             q = 0;
-             do
-             :: start_of(log, q) + 1 != legacy[r] -> q++
-             :: else -> break
-             od;
-             read(log, q);
-             is_sure = is_sure || 2 * witnesses > count_of(holders);
-             read(log, length)
-          :: else
-          fi;
 #endif
           if
           :: is_sure && has(holders, r) -> append(r + 1)
@@ -220,23 +184,11 @@ end:
 #endif
           :: skip
           fi
-       :: r == 0 && restarts < RESTARTS ->
-          for (q : 0 .. RANKS - 1) {
-#ifndef ANY_HEIR
-            legacy[q] = (has(has_heir, q) -> 0 : legacy[q]);
-#endif
-            if
-#ifdef UNSURE_LEGACY
-            :: has(vouched, q) -> legacy[q] = log + 1
-#endif
-            :: RESTARTS > 1 && is_sure && has(vouched, q) -> legacy[q] = log + 1
-            :: skip
-            fi
-          }
+       :: r == 0 && restarts == 0 ->
           select(q : 0 .. ENTRIES);
           length = min(length, q);
           log = start_of(log, length);
-          restarts++; is_sure = false; vouched = 0; testified = 0; has_heir = 0;
+          restarts++; is_sure = false; vouched = 0;
           commit_view = 0;
           for (q : 0 .. RANKS - 1) { ready_in[q] = 0 }
        fi;

@@ -293,12 +293,12 @@ TEST(ViewFaults, AKeeperThatDiesWithReportsUnreadIsSeenToEnd) {
   keeper.restart();
 }
 
-/// Nobody sees the keeper end, so the stopped rank may know of entries that the others lack.
-TEST(ViewFaults, AKeeperThatHasLostItsLogMakesNoViewUntilAllHaveVouched) {
-  Scenario job({.ranks = 3, .own_networks = true});
+/// The stopped half may have gone on with the old keeper.
+TEST(ViewFaults, AKeeperThatHasLostItsLogMakesNoViewWithHalfOfTheRanks) {
+  Scenario job({.ranks = 2, .own_networks = true});
   HostsKeeper keeper(job);
   job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
-    const Node node = Node::join(by_host_list(options, three_hosts), queue);
+    const Node node = Node::join(by_host_list(options, "198.18.0.1\n198.18.0.2\n"), queue);
     const auto waiting = until_its_end(next_view(node));
     job.mark("working");
     EXPECT_FALSE(waiting.wait().ok());
@@ -309,17 +309,17 @@ TEST(ViewFaults, AKeeperThatHasLostItsLogMakesNoViewUntilAllHaveVouched) {
     EXPECT_THAT(refused.error.message, HasSubstr("landfall retire"));
     job.mark("refused");
     job.await("retired");
-    EXPECT_EQ(sum_of_ranks(next_view(node)), 1U);
+    EXPECT_EQ(sum_of_ranks(next_view(node)), 0U);
   });
-  job.await("working", 3);
-  job.stop(2);
+  job.await("working", 2);
+  job.stop(1);
   keeper.stop();
-  for (const Rank rank : {0, 1}) job.reset_connections(rank);
+  job.reset_connections(0);
   keeper.restart();
-  job.await("refused", 2);
-  EXPECT_THAT([&] { retire_at_keeper(job, 2); },
+  job.await("refused");
+  EXPECT_THAT([&] { retire_at_keeper(job, 1); },
               testing::ThrowsMessage<std::exception>(HasSubstr("Check their hosts")));
-  retire_at_keeper(job, 2, /*is_dead=*/true);
+  retire_at_keeper(job, 1, /*is_dead=*/true);
   job.mark("retired");
 }
 

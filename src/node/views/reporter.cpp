@@ -165,7 +165,8 @@ membership::Reply ViewAgent::Reporter::call_keeper(const membership::Request& ca
     if (const auto* const update = std::get_if<membership::reply::Update>(&answer)) {
       line_->keep_lifeline();
       following_ = update->following;
-      if (update->word.standing == Standing::sure && line_->signal() >= 0) line_->stay_at(line_->answered_at());
+      if (update->word.standing == Standing::sure && line_->signal() >= 0)
+        line_->stay_at(line_->answered_at());
     } else if (std::holds_alternative<membership::reply::Mismatch>(answer)) {
       following_ = 0;
     }
@@ -185,7 +186,8 @@ bool ViewAgent::Reporter::send(const wire::ViewReport& report) {
     wire::ViewReport timed = report;
     if (line_) timed.call_ms = static_cast<std::uint32_t>(line_->call_time() / 1ms);
     answer = follower_.take(call_keeper(follower_.call_with(std::move(timed))));
-    if (line_ && answer != Follower::Answer::behind) has_news_ = line_->find_a_better_keeper(following_, relays_);
+    if (line_ && answer != Follower::Answer::behind)
+      has_news_ = line_->find_a_better_keeper(following_, relays_);
   } catch (const Exception& error) {
     note_trouble(error.what());
     return false;

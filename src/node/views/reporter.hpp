@@ -54,7 +54,7 @@ class ViewAgent::Reporter {
   bool uses_views_ = false;
   bool is_view_over_ = false;
   bool wants_a_lease_ = false;
-  bool has_news_ = false;  ///< From the keeper, since the last report.
+  bool has_news_ = false;        ///< From the keeper, since the last report.
   std::uint64_t following_ = 0;  ///< Of the keeper that answered last.
   Clock::duration trouble_{};
   bool is_last_call_ = false;

@@ -6,6 +6,7 @@ namespace landfall::sim::plane {
 namespace {
 
 /// Two ranks reach the new keeper only through the others, and then find the old one awake.
+template <bool LinksHeal>
 void wake_the_old_keeper(Cluster& cluster) {
   Scheduler& world = Scheduler::instance();
   if (&cluster.keepers().front()->host != cluster.keeper_hosts()[0]) return;  // It has been played.
@@ -23,13 +24,19 @@ void wake_the_old_keeper(Cluster& cluster) {
     });
   };
   cluster.witness.require(await_work(30s), "premise", "the new keeper has not taken over");
-  cluster.heal();
-  world.sleep_for(12s);
-  cluster.witness.require(await_work(5s), "retires_the_fewest", "not all ranks went on");
+  LinksHeal ? cluster.heal() : cluster.set_paused(*cluster.keepers().front(), false);
+  // Far sooner than a request gives up.
+  for (const Time end = world.now() + 20s; world.now() < end;)
+    cluster.witness.require(await_work(4s), "resumes_in_time", "ranks stay with the old keeper");
 }
 
 TEST(TwoKeepers, LoseNoRankThatWentBackToTheOldOne) {
-  const Request request{1, Episode{"wake", wake_the_old_keeper}, Layout{.size = 5}};
+  const Request request{1, Episode{"wake", wake_the_old_keeper<true>}, Layout{.size = 5}};
+  EXPECT_EQ(run_schedule(request).violation, "");
+}
+
+TEST(TwoKeepers, LoseNoRankWhoseLinkToTheNewOneStaysDead) {
+  const Request request{1, Episode{"wake", wake_the_old_keeper<false>}, Layout{.size = 5}};
   EXPECT_EQ(run_schedule(request).violation, "");
 }
 

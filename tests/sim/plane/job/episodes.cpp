@@ -50,7 +50,8 @@ Time begin_fault(Cluster& cluster, bool hits_ranks = true) {
   return cluster.witness.fault_began = world().now();
 }
 
-void require_resumption(Cluster& cluster, const Lives& rest, Time fault, Duration limit = time_to_resume) {
+void require_resumption(Cluster& cluster, const Lives& rest, Time fault,
+                        Duration limit = time_to_resume) {
   const auto have_a_view = [&] {
     return std::ranges::all_of(rest, [&](const Life* life) {
       cluster.witness.require(life->is_running(), "retires_the_fewest", "{} had to go",
@@ -59,7 +60,8 @@ void require_resumption(Cluster& cluster, const Lives& rest, Time fault, Duratio
     });
   };
   cluster.witness.require(cluster.await(fault + limit - world().now(), have_a_view),
-                          "resumes_in_time", "the majority has no new view after {} s", seconds(limit));
+                          "resumes_in_time", "the majority has no new view after {} s",
+                          seconds(limit));
 }
 
 void require_same_view(Cluster& cluster, const Lives& lives, std::uint64_t view) {
