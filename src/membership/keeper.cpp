@@ -36,7 +36,6 @@ bool is_gone(const wire::Member& process, const bootstrap::Outcome& call) {
 Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSettings& settings)
     : launch_(std::move(launch)),
       is_launchers_(settings.is_launchers),
-      ends_with_the_job_(settings.is_launchers || settings.ends_with_the_job),
       retires_the_crashed_(settings.looks_for_crashes),
       folder_(std::dynamic_pointer_cast<KeptFolder>(storage)),
       desk_(std::move(storage), bootstrap::random_value<std::uint64_t>() | 1,
@@ -146,7 +145,7 @@ void Keeper::look_into_doubts() {
 
 void Keeper::mend_folder() {
   next_mending_ = Clock::now() + mending_period;
-  if (!folder_->mend(ends_with_the_job_ || desk_.following() == full_following)) return;
+  if (!folder_->mend(is_launchers_ || desk_.following() == full_following)) return;
   const std::string named =
       bootstrap::PrivateFolder(launch_.job_dir).read(keeper_file).value_or("");
   if (named == published_address()) return;

@@ -28,8 +28,6 @@ struct KeeperSettings {
   Rank min_ranks = 0;
   /// A final commit waits until this says yes. Empty: it need not wait.
   MayFinish may_finish{};
-  /// The folder is the job's for as long as this keeper runs, even once no rank follows it.
-  bool ends_with_the_job = false;
 };
 
 /// Looks after the log of one launch. It serves the log to the ranks, decides their views, and
@@ -79,7 +77,6 @@ class Keeper {
 
   Options launch_;
   bool is_launchers_;
-  bool ends_with_the_job_;
   bool retires_the_crashed_;
   std::shared_ptr<KeptFolder> folder_;  ///< Null if the job has none.
   Clock::time_point next_mending_{};

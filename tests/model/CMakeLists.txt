@@ -69,7 +69,6 @@ set(three FOUNDERS=2 KEEPERS=3)
 landfall_model_test(keepers holds ${three})
 landfall_model_test(keepers one_history ${three} TRUST_ANY_ENTRY)
 landfall_model_test(keepers holds KEEPERS=3 LATE_KEEPERS)
-landfall_model_test(keepers one_history KEEPERS=3 LATE_KEEPERS NO_WITNESS)
 landfall_model_test(keepers one_history ${three} LATE_KEEPERS FIRST_TIES_WIN)
 
 landfall_model_test(majority holds)

@@ -10,7 +10,7 @@
  * may tell a keeper that a rank is dead, if that keeper has every decision that was settled.
  *
  * With LATE_KEEPERS the job has begun without one, and keeper 0 never runs. A keeper then starts on a
- * copy of the folder in which commands have retired any ranks.
+ * copy of the folder in which commands have retired any ranks, each with a witness that had met no keeper.
  *
  * It checks that of any two logs that were backed or settled, one is a beginning of the other. An
  * excuse may undo a change that only the dead had, so with EXCUSES it checks only the settled.
@@ -19,7 +19,6 @@
  *   NO_TERMS        A rank goes back to an earlier keeper.
  *   TRUST_OLD_LOG   A keeper that finds a founding in its storage is sure.
  *   TRUST_ANY_ENTRY It takes all the changes in its log for backed.
- *   NO_WITNESS      A command writes to a folder that names no keeper, whatever the ranks know.
  *   FIRST_TIES_WIN  Half of the founders are enough for a first keeper, with or without the lowest.
  * With SHOW_TAKEOVER it fails once a later keeper has settled a decision without all the founders.
  */
@@ -207,13 +206,11 @@ end:
 #ifdef LATE_KEEPERS
        :: k == started && length_of(log[k]) < ENTRIES && !has(named_in(log[k]), r) ->
           append(r + 1);
-#ifndef NO_WITNESS
           select(r : 0 .. RANKS - 1);
           if
           :: has(holders(log[k]), r) && term[r] == 0 -> fenced[r] = fenced[r] | named_in(log[k])
           :: else -> log[k] = start_of(log[k], length_of(log[k]) - 1)
           fi
-#endif
        :: k == started && r == 0 -> started++
 #endif
        :: runs(k) && !has(sure, k) && r == 0 -> d_step { take_over() }
