@@ -111,10 +111,10 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
       watchdog_(setup.config, shared_, setup.cores, [this](Operation& held) { stand_in(held); }),
       health_(setup.config, network_, shared_, setup.roster, watchdog_,
               [this](HealthLoop::EngineNotice notice) { post_notice(std::move(notice)); }),
-      shard_loops_(
-          {engine_, queue_, network_, movers_, usage_, crowding_, mailbox_, [this] { wake(); },
-           [this](Function<void(Engine&)> notice) { post_notice(std::move(notice)); }},
-          slice_boxes_),
+      shard_loops_({engine_, queue_, network_, movers_, usage_, crowding_, watchdog_, mailbox_,
+                    [this] { wake(); },
+                    [this](Function<void(Engine&)> notice) { post_notice(std::move(notice)); }},
+                   slice_boxes_),
       nice_(getpriority(PRIO_PROCESS, 0)),
       is_pinned_(!setup.cores.empty()) {
   memory_shortage::prepare();

@@ -40,7 +40,7 @@ void ShardLoop::run() {
       may_sleep = take_turn(events, idle_since);
       get_up();
     } catch (const protocol::CopyWatch::Displaced& displaced) {
-      group_.note_return(*displaced.operation);
+      group_.note_return(index_, *displaced.operation);
       may_sleep = false;
     }
   }

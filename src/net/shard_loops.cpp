@@ -1,5 +1,6 @@
 #include "net/shard_loops.hpp"
 
+#include <numeric>
 #include "net/memory_shortage.hpp"
 #include "protocol/engine.hpp"
 
@@ -67,10 +68,11 @@ void ShardLoops::finish_turn() {
 
 void ShardLoops::recall() {
   if (!shards_.are_lent()) return;
+  const protocol::Time began = os::ElapsedClock::now();
   for (ShardLoop& loop : loops_) loop.begin_recall();
   const auto held_up = await_turns();
   protocol::Engine& engine = node_.engine;
-  engine.recall_shards();
+  engine.recall_shards(os::ElapsedClock::now() - began);
   for (const auto& [shard, held] : held_up) engine.take_over(*held, shard);
   for (ShardIndex shard = 1; shard <= loops_.size(); ++shard) {
     ShardLoop& loop = loops_[shard - 1];
@@ -84,54 +86,48 @@ void ShardLoops::recall() {
   }
 }
 
-/// As `Watchdog` does for the control thread, with the caller as the stand-in.
+/// As `Watchdog` does for the control thread, with the caller as the stand-in. Slow buffers tend to
+/// come together, so one puts all shards in doubt, and the engine then stays merged and wary.
 std::vector<std::pair<ShardIndex, Operation*>> ShardLoops::await_turns() {
-  const protocol::Duration pace = node_.engine.config().pace();
+  std::vector<ShardIndex> late(loops_.size());
+  std::iota(late.begin(), late.end(), 1);
   std::vector<std::pair<ShardIndex, Operation*>> held_up;
-  for (bool has_doubted = false;;) {
-    const auto limit = std::chrono::steady_clock::now() + pace;
-    std::vector<ShardIndex> late;
-    for (ShardIndex shard = 1; shard <= loops_.size(); ++shard) {
-      if (!loops_[shard - 1].await_recall(limit)) late.push_back(shard);
-    }
-    if (late.empty()) return held_up;
-    const bool may_take_over = has_doubted;
-    for (const ShardIndex shard : late) {
-      protocol::CopyWatch& watch = shards_.copy_watch(shard);
-      if (Operation* const held = may_take_over ? watch.take_over() : nullptr) {
-        loops_[shard - 1].seize();
-        held_up.emplace_back(shard, held);
-        ++held_up_;
-      } else if (watch.is_calm() && watch.is_copying()) {
-        watch.doubt();
-        has_doubted = true;
-        doubted_at_ = os::ElapsedClock::now();
-      }
+  std::vector<ShardIndex> doubted;
+  const auto is_copying = [this](ShardIndex shard) {
+    return shards_.copy_watch(shard).is_copying();
+  };
+  const auto take_over = [&](ShardIndex shard) {
+    Operation* const held = shards_.copy_watch(shard).take_over();
+    if (held == nullptr) return false;
+    loops_[shard - 1].seize();
+    held_up.emplace_back(shard, held);
+    std::erase(doubted, shard);
+    return true;
+  };
+  while (!late.empty()) {
+    const auto limit = std::chrono::steady_clock::now() + node_.engine.config().pace();
+    std::erase_if(late, [&](ShardIndex shard) { return loops_[shard - 1].await_recall(limit); });
+    if (!doubted.empty()) {
+      std::erase_if(late, take_over);
+    } else if (std::ranges::any_of(late, is_copying)) {
+      doubted = late;
+      for (const ShardIndex shard : doubted) shards_.copy_watch(shard).doubt();
+      node_.watchdog.become_wary();
     }
   }
+  for (const ShardIndex shard : doubted) shards_.copy_watch(shard).calm_down();
+  return held_up;
 }
 
-void ShardLoops::note_return(Operation& held) {
-  node_.post_notice([this, &held](protocol::Engine& engine) {
+void ShardLoops::note_return(ShardIndex shard, Operation& held) {
+  node_.post_notice([this, shard, &held](protocol::Engine& engine) {
     engine.handle_copied(held);
-    --held_up_;
-    doubted_at_ = engine.wall_time();
+    shards_.copy_watch(shard).calm_down();
   });
-}
-
-/// Slow buffers tend to come together, and the engine stays merged meanwhile.
-void ShardLoops::calm_down() {
-  constexpr int wary_ticks = 30;
-  if (held_up_ > 0 ||
-      node_.engine.wall_time() - wary_ticks * node_.engine.config().pace() < doubted_at_)
-    return;
-  doubted_at_ = protocol::never;
-  for (ShardIndex shard = 1; shard <= loops_.size(); ++shard) shards_.copy_watch(shard).calm_down();
 }
 
 bool ShardLoops::lend(bool is_busy) {
   if (loops_.empty()) return is_busy;
-  calm_down();
   const bool was_split = shards_.is_split();
   if (!node_.engine.lend_shards(node_.mailbox.has_work())) {
     if (was_split && !shards_.is_split()) boxes_.leave_all_to_node();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include "net/watchdog.hpp"
 
 #include "net/movers.hpp"
 #include "net/shard_loop.hpp"
@@ -22,6 +23,7 @@ class ShardLoops {
     Movers& movers;
     ThreadUsage& usage;
     Crowding& crowding;
+    Watchdog& watchdog;
     Mailbox& mailbox;
     Function<void()> wake;
     Function<void(Function<void(protocol::Engine&)>)> post_notice;
@@ -59,19 +61,18 @@ class ShardLoops {
   }
   /// Returns the operations in whose copies shards are held up, by shard.
   std::vector<std::pair<protocol::ShardIndex, protocol::Operation*>> await_turns();
-  void calm_down();
+
   // For the shards.
   void finish_turn();
   /// From the copy in which it was displaced.
-  void note_return(protocol::Operation& held);
+  void note_return(protocol::ShardIndex shard, protocol::Operation& held);
 
   Node node_;
   protocol::Shards& shards_;
   SliceBoxes& boxes_;
   std::deque<ShardLoop> loops_;
   std::uint32_t shortages_seen_ = 0;  ///< When they were last lent.
-  protocol::Time doubted_at_ = protocol::never;
-  unsigned held_up_ = 0;
+
   alignas(64) std::atomic<std::uint64_t> slices_with_notices_{0};  ///< Modulo 64.
 };
 

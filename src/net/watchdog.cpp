@@ -36,12 +36,17 @@ void Watchdog::look() {
     watch.doubt();
     troubled_at_ = os::ElapsedClock::now();
   } else if (watch.is_copying()) {
-    if (now - troubled_at_ <= pace_ * 3 / 2) return;
+    if (now - troubled_at_.load() <= pace_ * 3 / 2) return;
     has_stand_in_ = true;
     has_stand_in_.notify_one();
-  } else if (now - troubled_at_ > wary_ticks * pace_) {
+  } else if (now - troubled_at_.load() > wary_ticks * pace_) {
     watch.calm_down();
   }
+}
+
+void Watchdog::become_wary() {
+  troubled_at_ = os::ElapsedClock::now();
+  shared_.copy_watch.become_wary();
 }
 
 void Watchdog::serve() {

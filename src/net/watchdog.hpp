@@ -22,6 +22,8 @@ class Watchdog {
 
   /// For the health loop, at least once a tick.
   void look();
+  /// For the control thread, when a shard has met a slow buffer.
+  void become_wary();
   /// Call it after the last `look`.
   void join();
 
@@ -33,7 +35,7 @@ class Watchdog {
   const Placement cores_;
   Function<void(protocol::Operation&)> stand_in_;
   protocol::Time next_look_at_handlers_{};
-  protocol::Time troubled_at_{};  ///< The doubt, or the last sight of a stand-in.
+  std::atomic<protocol::Time> troubled_at_{};  ///< The doubt, or the last sight of a stand-in.
   std::atomic<bool> has_stand_in_{false};
   std::atomic<bool> is_stopping_{false};
   /// Started with the node, since starting one takes a lock that the page fault may be holding.

@@ -9,7 +9,8 @@ namespace {
 /// A shorter burst is over before shards could help.
 constexpr Duration shortest_span = 10ms;
 /// After a merge under load, whatever caused it is likely to come again.
-constexpr Duration rest_after_a_merge = 50ms;
+constexpr Duration shortest_rest = 50ms;
+constexpr Duration longest_rest = 3200ms;
 
 // As parts of one thread's time.
 constexpr double splits_above = 0.5;
@@ -46,7 +47,9 @@ std::uint64_t Balancer::highest_load(std::span<const ShardIndex> owners) const {
 void Balancer::note_merge(Time now) {
   if (config_.always_splits) return;
   shards_.set_wanted(false);
-  not_before_ = now + rest_after_a_merge;
+  const bool was_brief = now - not_before_ < 10 * shortest_rest;
+  rest_ = was_brief ? std::clamp(2 * rest_, shortest_rest, longest_rest) : shortest_rest;
+  not_before_ = now + rest_;
 }
 
 bool Balancer::review(Time now) {

@@ -103,9 +103,10 @@ void Engine::assign_slices(std::span<const ShardIndex> owners) {
   links_.follow_owners();
 }
 
-void Engine::recall_shards() {
+void Engine::recall_shards(Duration waited) {
   must_wake_all_ = false;
   shards_.recall();
+  balancer_.note_turn(waited);
   ledger_.recall_shards();
   links_.recall_shards();
   inbox().deliveries().recall_shards();

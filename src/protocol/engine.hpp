@@ -55,8 +55,8 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   [[nodiscard]] bool must_wake(ShardIndex shard) const {
     return must_wake_all_ || links_.has_work_for(shard);
   }
-  /// No shard may be in a turn, unless that will never end.
-  void recall_shards();
+  /// No shard may be in a turn, unless that will never end. The host has `waited` so long for that.
+  void recall_shards(Duration waited = {});
 
   /// Call it before the next `begin_turn`, if the last turn is held up in the copy of `held` and
   /// will never end. `handle_copied` must follow when that copy does.

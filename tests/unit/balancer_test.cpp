@@ -37,6 +37,19 @@ TEST_F(Balancing, SplitsOnlyWhileSeveralPeersFillAThread) {
   EXPECT_FALSE(shards_.is_split());
 }
 
+TEST_F(Balancing, SeldomSplitsAnEngineThatHasToBeMergedEachTime) {
+  int splits = 0;
+  for (int i = 0; i < 100; ++i) {
+    pass(1.0, {1000, 1000});
+    if (!shards_.is_split()) continue;
+    ++splits;
+    balancer_.note_merge(now_);
+    shards_.assign({});
+  }
+  EXPECT_GE(splits, 4);
+  EXPECT_LE(splits, 10);
+}
+
 TEST_F(Balancing, PartsTheBusiestPeersWhicheverTheyAre) {
   pass(1.0, {9000, 10, 10, 9000, 10, 10, 9000});
   EXPECT_EQ(shards_.owner_of(0) * shards_.owner_of(3) * shards_.owner_of(6), 1 * 2 * 3);

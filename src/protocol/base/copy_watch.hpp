@@ -45,6 +45,12 @@ class CopyWatch {
   /// After `Displaced`: returns once the Engine is this thread's again.
   void await_hand_back() const { state_.wait(State::taken_over); }
 
+  /// Between copies, when another thread's have been slow.
+  void become_wary() {
+    State state = State::calm;
+    state_.compare_exchange_strong(state, State::wary);
+  }
+
   // For the watchdog. It must not call `doubt` or `calm_down` while a stand-in is running.
 
   [[nodiscard]] bool is_copying() const { return copying_.load() != nullptr; }
