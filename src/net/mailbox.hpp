@@ -70,6 +70,13 @@ class Mailbox {
   /// Follows the post of a job that no later send to that peer may overtake, or to any peer.
   void note_send_to(Rank peer) { mark(last_sends_[peer % last_sends_.size()]); }
   void note_command() { mark(last_command_); }
+  /// For the node's mailbox, after a push into that slice's box. Returns who must be woken. If that
+  /// is the node, the engine has just been merged, and the express lanes may be open again.
+  protocol::ShardIndex note_post_in(unsigned slice) {
+    const protocol::ShardIndex owner = slices_->note_push(slice);
+    if (owner == protocol::whole_node) note_command();
+    return owner;
+  }
 
   /// Ends the loop's present pause, or its next.
   void end_pause() {

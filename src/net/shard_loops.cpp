@@ -38,7 +38,7 @@ bool ShardLoops::post(Job* job, Rank peer, bool can_wait) {
 }
 
 void ShardLoops::wake_owner(unsigned slice, bool can_wait) {
-  const ShardIndex owner = boxes_.note_push(slice);
+  const ShardIndex owner = node_.mailbox.note_post_in(slice);
   owner == protocol::whole_node ? node_.wake()
                                 : void(loops_[owner - 1].mailbox().note_post(can_wait));
 }

@@ -17,7 +17,7 @@ class SliceBoxes {
  public:
   explicit SliceBoxes(const protocol::Shards& shards) : shards_(shards) {}
 
-  /// Call `note_push` next.
+  /// Call `Mailbox::note_post_in` next.
   void push(Job* job, unsigned slice) { boxes_[slice].jobs.push(Batch(job)); }
   /// Returns who must hear of it, which is the node if the engine has just been merged.
   protocol::ShardIndex note_push(unsigned slice) {

@@ -41,6 +41,26 @@ TEST_F(AMailbox, HoldsBackEveryPeerBehindACommandThatCameDuringARun) {
   EXPECT_TRUE(mailbox_.has_nothing_before_a_send_to(2));
 }
 
+TEST(AMailboxWithSlices, HoldsBackASendBehindOneThatReachedItsBoxAfterAMerge) {
+  const protocol::Shards merged(2, 4);
+  SliceBoxes boxes(merged);
+  Poller poller;
+  Mailbox mailbox(poller, &boxes);
+  const auto run = [&] {
+    for (std::size_t n = mailbox.collect(); n > 0; --n) mailbox.take_next().run();
+    mailbox.finish_run();
+  };
+  run();
+  ASSERT_TRUE(mailbox.has_nothing_before_a_send_to(1));
+
+  boxes.push(Job::from({}), merged.slice_of(1));
+  EXPECT_EQ(mailbox.note_post_in(merged.slice_of(1)), protocol::whole_node);
+  EXPECT_FALSE(mailbox.has_nothing_before_a_send_to(1));
+  run();
+  run();
+  EXPECT_TRUE(mailbox.has_nothing_before_a_send_to(1));
+}
+
 TEST_F(AMailbox, EndsOnePauseForAnyNumberOfUrgentPosts) {
   mailbox_.end_pause();
   mailbox_.end_pause();
