@@ -77,6 +77,8 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [One log decides who holds a rank](one-log.md)
 - [Views](views.md)
 - [Checkpoints, and a replay that resumes](checkpoints.md)
+- [Saving only what has changed](saving-what-has-changed.md)
+- [Checkpoints in memory and in a folder together](memory-and-a-folder.md)
 - [One run saves in a folder](one-run-in-a-folder.md)
 - [Thousands of ranks on one host](thousands-of-ranks.md)
 

@@ -7,7 +7,7 @@ small_disk shared 600m
 control && saves=1 || saves=3
 measure() {
   touch hold.end
-  start job.log -n 2 -- ./saver "$1" blocks=32 bytes=$((4 << 20)) to=$saves hold=hold
+  start job.log -n 2 -- ./saver "$1" blocks=32 bytes=$((4 << 20)) to="$saves" hold=hold
   expect job.log 'rank 0: waits before end' 50 && expect job.log "saved step $saves" 1
   held=$(awk '/VmRSS/ { print int($2 / 1024) }' "/proc/$(pid_of job.log 0)/status")
   rm hold.end job.log && wait $job
