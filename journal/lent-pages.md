@@ -36,3 +36,8 @@ On a quiet host it changed [no graph](walking-the-paths-of-tiles.md#each-switch-
 In a profile of `1x10g`, the sender's movers spent 12% in their own code and the checksum, 4% in `vmsplice`, and two thirds in `splice` and the emulated link
 that runs within it, much of that on the shaper's timers. The receiver now copies from memory that is cold. A real card has neither cost, and was not measured.
 So the target of 0.75 cores is missed.
+
+## The verdict
+
+It does not ship, and is in [a patch](patches/lent-pages.patch). What the sender saves, the receiver pays. And the kernel may read a buffer after its send has
+failed, although the manual says that nothing touches it then: what the program writes there next could reach another process. Try it again on a real card.

@@ -52,22 +52,6 @@ class Network::TcpSocket final : public protocol::Socket {
     return result;
   }
 
-  Moved lend(const iovec& header, const iovec& payload) override {
-    if (ends_a_pause()) keep_congestion_window();
-    metered_.note_write();
-    Moved result;
-    if (header.iov_len > 0) {
-      result =
-          moved(send(descriptor_.get(), header.iov_base, header.iov_len, MSG_NOSIGNAL | MSG_MORE));
-      if (result.bytes < header.iov_len) return result;
-    }
-    const auto lent = network_.lender_.lend(
-        descriptor_.get(), {static_cast<const std::byte*>(payload.iov_base), payload.iov_len});
-    result = lent ? moved(*lent) : write({&payload, 1});
-    result.bytes += header.iov_len;
-    return result;
-  }
-
   void count_for(Rank peer) override {
     metered_.enter(network_.link_meter_, descriptor_.get(), peer);
   }
@@ -255,7 +239,6 @@ class Network::TcpSocket final : public protocol::Socket {
 Network::Network(std::vector<os::Descriptor> listeners, unsigned movers,
                  std::string congestion_control, wire::Detours detours, unsigned shards)
     : movers_(movers),
-      lender_(movers),
       pollers_(movers + shards + 2),
       listeners_(std::move(listeners)),
       congestion_control_(std::move(congestion_control)),

@@ -4,7 +4,6 @@
 #include <limits>
 #include <vector>
 
-#include "net/lender.hpp"
 #include "net/link_meter.hpp"
 #include "net/poller.hpp"
 #include "os/socket.hpp"
@@ -43,7 +42,6 @@ class Network {
 
   LinkMeter link_meter_;
   const unsigned movers_;
-  Lender lender_;
   std::vector<Poller> pollers_;
   std::vector<os::Descriptor> listeners_;
   std::atomic<std::size_t> next_listener_{0};  // They take turns, so that none starves another.

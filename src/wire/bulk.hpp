@@ -10,9 +10,6 @@ inline constexpr std::uint64_t long_chunk_bytes = 2 << 20;
 /// What a grant's `patient` asks of the sender's socket.
 enum class Holding : std::uint16_t { shallow, deep, deep_and_paced };
 
-/// Set beside that if the sender may lend its kernel the chunk's pages.
-inline constexpr std::uint16_t may_be_lent = 1 << 15;
-
 /// Set in a chunk's `patient` if its sender's movers have been waiting for cores.
 inline constexpr std::uint16_t crowded_sender = 1 << 15;
 /// Set there if other receivers want chunks too, however much less urgently.

@@ -25,7 +25,6 @@ class BulkRig::End final : public Socket {
     Moved moved;
     for (const iovec& part : into) {
       const auto bytes = std::min<std::ptrdiff_t>(part.iov_len, std::ssize(in_.arrived));
-      apply_loans(bytes);
       std::copy_n(in_.arrived.begin(), bytes, static_cast<std::byte*>(part.iov_base));
       in_.arrived.erase(in_.arrived.begin(), in_.arrived.begin() + bytes);
       moved.bytes += bytes;
@@ -43,17 +42,6 @@ class BulkRig::End final : public Socket {
       out_.unsent.insert(out_.unsent.end(), bytes, bytes + part.iov_len);
       moved.bytes += part.iov_len;
     }
-    return moved;
-  }
-
-  /// Zeros take the payload's place, and keep any flips.
-  Moved lend(const iovec& header, const iovec& payload) override {
-    std::vector<std::byte> zeros(payload.iov_len);
-    const Moved moved = write(std::array{header, iovec_of(zeros)});
-    if (moved.error != 0) return moved;
-    if (rig_.held_loan == rig_.loans.size()) rig_.held_pipe_ = &out_;
-    out_.loans[out_.acknowledged_bytes + out_.unsent.size() - zeros.size()] =
-        rig_.loans.emplace_back(static_cast<std::byte*>(payload.iov_base), payload.iov_len);
     return moved;
   }
 
@@ -79,16 +67,6 @@ class BulkRig::End final : public Socket {
 
  private:
   void note_call() const { rig_.calls_on_a_busy_socket += is_busy_ ? 1 : 0; }
-
-  /// To the next so many bytes, which are being read.
-  void apply_loans(std::uint64_t bytes) {
-    const std::uint64_t from = std::exchange(in_.read_bytes, in_.read_bytes + bytes);
-    for (const auto& [start, memory] : in_.loans) {
-      const std::uint64_t end = std::min(start + memory.size(), in_.read_bytes);
-      for (auto at = std::max(start, from); at < end; ++at)
-        in_.arrived[at - from] ^= memory[at - start];
-    }
-  }
 
   BulkRig& rig_;
   Host& host_;
@@ -189,7 +167,7 @@ void BulkRig::reset_connections() {
 }
 
 void BulkRig::carry(Pipe& pipe) {
-  if (pipe.unsent.empty() || pipe.is_reset || (held_loan && &pipe == held_pipe_)) return;
+  if (pipe.unsent.empty() || pipe.is_reset) return;
   if (pipe.carries_chunks ? drops_chunks : drops_grants) return;
   for (auto left = bytes_per_second / (1s / step_time); left > 0 && !pipe.unsent.empty(); --left) {
     const bool flips = pipe.carries_chunks && bytes_between_flips != 0 &&

@@ -38,9 +38,6 @@ class BulkRig {
     std::deque<std::byte> unsent{};
     std::deque<std::byte> arrived{};
     std::uint64_t acknowledged_bytes = 0;
-    std::uint64_t read_bytes = 0;
-    /// Memory that is read only when its bytes are, by their place in the stream.
-    std::map<std::uint64_t, std::span<std::byte>> loans{};
     bool carries_chunks = false;
     bool is_reset = false;
   };
@@ -66,7 +63,7 @@ class BulkRig {
     void dial_bulk(Rank rank) override;
     void redial_bulk(Rank rank, protocol::Duration silence) override;
     void note_bulk_moved(Rank /*rank*/) override {}
-    void note_corruption(Rank /*rank*/) override { ++rig_.corruptions; }
+    void note_corruption(Rank /*rank*/) override {}
 
     void take_turn();
 
@@ -106,11 +103,7 @@ class BulkRig {
   bool drops_grants = false;
   bool drops_resets = false;
   std::uint64_t bytes_between_flips = 0;
-  std::vector<std::span<std::byte>> loans;  ///< All that were made.
-  /// The pipe that takes the loan with this index carries nothing while it is set.
-  std::optional<std::size_t> held_loan;
   std::vector<Verdict> verdicts;
-  unsigned corruptions = 0;
   unsigned calls_on_a_busy_socket = 0;
   unsigned connections = 0;
 
@@ -120,7 +113,6 @@ class BulkRig {
   std::deque<Message> messages_;
   std::map<const Operation*, Message*> receives_;
   std::deque<Pipe> pipes_;
-  const Pipe* held_pipe_ = nullptr;
   std::uint64_t chunk_bytes_carried_ = 0;
   Token last_token_ = 0;
   std::deque<Host> hosts_;

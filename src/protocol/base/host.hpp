@@ -3,7 +3,6 @@
 #include <absl/functional/function_ref.h>
 #include <sys/uio.h>
 
-#include <array>
 #include <chrono>
 #include <cstdint>
 #include <memory>
@@ -62,10 +61,6 @@ class Socket {
 
   virtual Moved read(std::span<const iovec> into) = 0;
   virtual Moved write(std::span<const iovec> from) = 0;
-  /// Like a write of both. But `payload` may be read at any time until the far end has read it.
-  virtual Moved lend(const iovec& header, const iovec& payload) {
-    return write(std::array{header, payload});
-  }
   /// Reports to `loop` for as long as the socket is readable or, if asked, writable.
   virtual void watch(LoopIndex loop, Token token, bool writable) = 0;
   virtual void unwatch() = 0;

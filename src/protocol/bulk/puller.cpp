@@ -23,17 +23,12 @@ bool is_hang_up(const Chunk& chunk, Connection& connection) {
          chunk.header.type == wire::FrameType::hang_up;
 }
 
-bool is_spoilt(const Chunk& chunk) {
-  return has_delivered(chunk) && chunk.header.payload_checksum != chunk.checksum;
-}
-
-/// Lent pages may have changed after their send failed, which is no fault of the path.
 bool is_as_granted(const Chunk& chunk, Connection& connection) {
   const wire::Frame& header = chunk.header;
   return connection.verify(header) && header.type == wire::FrameType::chunk &&
          header.id == chunk.transfer->message_id &&
          header.tag == chunk.transfer->origin + chunk.offset && header.size == chunk.size &&
-         (chunk.loan.may_be_lent || !is_spoilt(chunk));
+         (!has_delivered(chunk) || header.payload_checksum == chunk.checksum);
 }
 
 void populate(BulkHost& host, const Chunk& chunk) {
@@ -57,7 +52,6 @@ void Puller::pull(const Transfer& transfer, std::uint64_t from, std::uint64_t to
   static_cast<Transfer&>(pull) = transfer;
   pull.source = &source;
   pull.missing_bytes = std::min(to, transfer.operation->size) - from;
-  pull.loans = {};
   pull.urgency = {
       .negated_priority = -std::int64_t{transfer.priority},
       .size_class = std::max<unsigned>(size_class_of(transfer.operation->size),
@@ -200,7 +194,7 @@ void Puller::read_chunks(PullStream& stream) {
   const Time now = host_.clock();
   while (!stream.chunks.empty() && stream.chunks.front().bytes_to_move() == 0) {
     if (!is_as_granted(stream.chunks.front(), *stream.connection)) {
-      note_corruption(stream.peer);
+      host_.tell_engine([peer = stream.peer](BulkClient& engine) { engine.note_corruption(peer); });
       stream.source->trusts_buffers = false;
       return fail(stream, "corrupt data");
     }
@@ -232,11 +226,12 @@ void Puller::take_chunk(PullStream& stream, Time now) {
   const bool is_crowded = (report & wire::crowded_sender) != 0 || host_.is_crowded(now);
   window_.note_crowding(source.share, is_crowded && (report & wire::shared_sender) == 0, now);
 
-  if (is_spoilt(chunk)) {
-    pull.loans.note_spoilt();
-    pull.ungranted.push_back({chunk.offset, chunk.size});
-  } else if (has_delivered(chunk)) {
-    note_delivery(pull, chunk);
+  if (has_delivered(chunk)) {
+    source.stall.note_progress();
+    source.served_at = judge_.last_tick();
+    source.repair.note_arrival();
+    source.missing_bytes -= chunk.size;
+    pull.missing_bytes -= chunk.size;
   } else {
     pull.ungranted.push_back({chunk.offset, chunk.size});
     note_put_off(source);
@@ -259,27 +254,6 @@ void Puller::take_chunk(PullStream& stream, Time now) {
   if (stream.chunks.empty()) stream.active.unlink();
   --pull.users;
   settle(pull);
-}
-
-void Puller::note_delivery(Pull& pull, const Chunk& chunk) {
-  Source& source = *pull.source;
-  source.stall.note_progress();
-  source.served_at = judge_.last_tick();
-  source.repair.note_arrival();
-  pull.loans.note_delivery(chunk.loan);
-  std::uint64_t bytes = chunk.size;
-  // A lent chunk came later than was expected. One more byte is fetched, to vouch for it.
-  if (bytes == pull.missing_bytes && !pull.loans.are_vouched_for()) {
-    pull.ungranted.push_back({chunk.offset, 1});
-    --bytes;
-  }
-  source.missing_bytes -= bytes;
-  pull.missing_bytes -= bytes;
-  if (pull.missing_bytes == 0 && pull.loans.has_spoilt()) note_corruption(source.rank);
-}
-
-void Puller::note_corruption(Rank peer) {
-  host_.tell_engine([peer](BulkClient& engine) { engine.note_corruption(peer); });
 }
 
 }  // namespace landfall::protocol

@@ -66,7 +66,6 @@ class Puller {
     absl::InlinedVector<Range, 1> ungranted{};
     Urgency urgency{};
     std::uint64_t missing_bytes = 0;
-    Loans loans{};
     /// The sender's last answer was "not now". It is asked for one small chunk in each tick.
     bool is_postponed = false;
     SetHook by_urgency{};
@@ -177,8 +176,6 @@ class Puller {
   void reschedule(Source& source);
   void read_chunks(PullStream& stream);
   void take_chunk(PullStream& stream, Time now);
-  void note_delivery(Pull& pull, const Chunk& chunk);
-  void note_corruption(Rank peer);
 
   // Streams.
   void open_streams(Source& source);

@@ -155,9 +155,6 @@ void Puller::grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, 
   chunk.offset = range.offset;
   chunk.size = size;
   chunk.urgency = pull.urgency;
-  // The last window of a message is copied, so that its chunks vouch for the rest at no cost.
-  chunk.loan = pull.loans.terms(size >= config_.min_window_bytes && !pull.operation->is_bundle &&
-                                range.size > 3 * size + window_.window_bytes(source.share));
   window_.issue(chunk.flight, source.share, size, now);
   stream.outstanding_bytes += size;
   ++pull.users;
@@ -165,10 +162,8 @@ void Puller::grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, 
   source.last_grant = ++grants_;
   source.ticks_passed_over = 0;
 
-  const auto wishes = static_cast<std::uint16_t>(window_.holding(source.share)) |
-                      (chunk.loan.may_be_lent ? wire::may_be_lent : 0);
   stream.grants.push_back({.type = wire::FrameType::grant,
-                           .patient = static_cast<std::uint16_t>(wishes),
+                           .patient = static_cast<std::uint16_t>(window_.holding(source.share)),
                            .channel = rivals_of(source, chunk.urgency),
                            .tag = pull.origin + chunk.offset,
                            .id = pull.message_id,

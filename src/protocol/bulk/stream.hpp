@@ -8,7 +8,6 @@
 #include "protocol/base/connection.hpp"
 #include "protocol/base/operation.hpp"
 #include "protocol/bulk/bulk_host.hpp"
-#include "protocol/bulk/loans.hpp"
 #include "protocol/bulk/urgency.hpp"
 #include "protocol/bulk/window.hpp"
 
@@ -52,7 +51,6 @@ struct Chunk {
   std::uint64_t size = 0;
   Urgency urgency{};
   Window::Flight flight{};
-  Loans::Terms loan{};
   std::uint64_t end_in_stream = 0;  ///< Once its sender has written it.
 
   // Only the stream's own mover touches these, so it needs no lock for them.

@@ -45,12 +45,7 @@ Moved write_run(Connection& connection, const ChunkRun& run, const Report& repor
                      .payload_checksum = chunk->checksum};
     connection.seal(chunk->header);
   }
-  const Chunk& first = *run.chunks().front();
-  const auto memory = run.unmoved_memory(zeros);
-  const bool lends = first.loan.may_be_lent && first.payload == Payload::buffer;
-  const Moved moved =
-      lends ? connection.socket().lend(memory.size() > 1 ? memory[0] : iovec{}, memory.back())
-            : connection.socket().write(memory);
+  const Moved moved = connection.socket().write(run.unmoved_memory(zeros));
   std::uint64_t left = moved.bytes;
   for (Chunk* chunk : run.chunks()) left -= chunk->advance(left);
   return moved;
@@ -244,14 +239,12 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
     transfer->round = rounds_.enter(transfer->peer, transfer->operation->priority, message_bytes);
   }
   stream.receiver->share.rivals = frame.channel;
-  stream.holding = static_cast<wire::Holding>(frame.patient & ~wire::may_be_lent);
+  stream.holding = wire::Holding{frame.patient};
   Chunk& chunk = stream.chunks.emplace_back();
   chunk.transfer = transfer;
   chunk.header.id = frame.id;
   chunk.offset = frame.tag;
   chunk.size = frame.size;
-  chunk.loan.may_be_lent = (frame.patient & wire::may_be_lent) != 0 && frame.size > 0 &&
-                           transfer != nullptr && transfer->operation->pieces.size() == 1;
   chunk.urgency = {.negated_priority = -std::int64_t{frame.priority},
                    .size_class = std::max<unsigned>(
                        size_class_of(std::max(message_bytes, frame.size)),
@@ -321,9 +314,7 @@ bool Supplier::write_some(LoopIndex loop) {
     return true;
   }
 
-  const bool goes_alone = stream.chunks[stream.written].loan.may_be_lent;
-  const ChunkRun run(stream.chunks, stream.written,
-                     goes_alone ? stream.written + 1 : stream.admitted);
+  const ChunkRun run(stream.chunks, stream.written, stream.admitted);
   if (!check_pages(stream, run)) return true;
   tune(stream, now);
   const std::uint16_t flows =

@@ -60,7 +60,6 @@ class Window {
       : min_bytes_(min_bytes), flows_in_a_set_(std::clamp(movers, 2U, 4U)) {}
   static Window of_a_sender(std::uint64_t min_bytes);
 
-  [[nodiscard]] std::uint64_t window_bytes(const Share& share) const;
   [[nodiscard]] std::uint64_t chunk_bytes(const Share& share) const;
   [[nodiscard]] std::uint64_t longest_chunk_bytes() const;
   [[nodiscard]] std::uint64_t wire_limit_bytes(const Share& share) const;
@@ -121,6 +120,7 @@ class Window {
   [[nodiscard]] std::uint64_t flows_for(std::uint64_t count, const Share& share) const;
   [[nodiscard]] std::uint64_t most_paths(const Share& share) const;
   [[nodiscard]] bool is_contested(const Share& share) const;
+  [[nodiscard]] std::uint64_t window_bytes(const Share& share) const;
   [[nodiscard]] std::uint64_t scaled(std::uint64_t bytes, const Share& share) const;
   void note_probe(const Flight& flight, Time now);
   void estimate_rate(const RateSample& sample);
