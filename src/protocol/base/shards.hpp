@@ -61,8 +61,10 @@ class Shards {
         : held_(shards.are_lent_ && is_needed && shards.enter() ? &shards : nullptr) {}
     Guard(const Guard&) = delete;
     Guard& operator=(const Guard&) = delete;
-    ~Guard() {
-      if (held_ != nullptr) held_->leave();
+    ~Guard() { release(); }
+
+    void release() {
+      if (held_ != nullptr) std::exchange(held_, nullptr)->leave();
     }
 
    private:

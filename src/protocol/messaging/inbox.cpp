@@ -212,7 +212,7 @@ void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::b
   }
 
   std::unique_ptr<std::byte[]> copy = copy_of(payload);
-  const Shards::Guard guard(context_.shards);
+  Shards::Guard guard(context_.shards);
   if (!budget_.suits_shards()) context_.shards.call_node();
   // A longer message's head never costs a refusal: its bytes can be pulled.
   if (!envelope.eager && !budget_.admits(peer.in, EarlyBudget::charge_for(envelope)))
@@ -227,7 +227,7 @@ void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::b
     receive.head = open_head(peer, envelope, true);
     hold(receive, envelope, std::move(copy));
   } else if (standing_.room_for(envelope) > 0) {
-    standing_.take(envelope, std::move(copy), open_head(peer, envelope, true));
+    standing_.take(envelope, std::move(copy), open_head(peer, envelope, true), guard);
   } else if (budget_.admits(peer.in, charge)) {
     budget_.charge(peer.in, charge);
     matcher_.add(std::make_unique<Arrival>(Arrival{.envelope = envelope,

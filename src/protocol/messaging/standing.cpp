@@ -88,6 +88,7 @@ void StandingReceives::end(Operation& operation, const CauseRef& cause) {
   if (operation.stage == Stage::decided) return;
   Standing& standing = standing_of(operation);
   operation.stage = Stage::decided;
+  standing.has_ended = true;
   operation.failure = cause;
   operation.by_peer.unlink();
   standing.turned_away.unlink();
@@ -116,8 +117,7 @@ bool StandingReceives::end_one(const CauseRef& cause) {
 
 /// `ended` is queued after the handler's last message.
 void StandingReceives::complete_if_ended(Standing& standing) {
-  if (standing.arriving > 0 || standing.operation == nullptr) return;
-  if (standing.operation->stage != Stage::decided) return;
+  if (!standing.has_ended || standing.arriving > 0 || standing.operation == nullptr) return;
   // `end` is over, so nothing else looks at the operation.
   context_.shards.by_node([this, &ended = *std::exchange(standing.operation, nullptr)] {
     context_.ledger.complete(ended);
@@ -177,11 +177,9 @@ std::uint64_t StandingReceives::room_for(const Envelope& envelope, bool is_probe
   return room;
 }
 
-void StandingReceives::take(const Envelope& envelope, std::unique_ptr<std::byte[]> payload,
-                            std::unique_ptr<Head> head) {
-  Standing& standing = *find(envelope.key);
-  if (standing.reservation.holder()) wake(standing);
-  standing.reservation.note_taken();
+Operation& StandingReceives::make_receive(const Standing& standing, const Envelope& envelope,
+                                          std::unique_ptr<std::byte[]> payload,
+                                          std::unique_ptr<Head> head) {
   Operation& receive = *Operation::allocate_beyond_limit(Operation::Kind::receive);
   receive.unannounced = true;
   receive.is_inner = standing.operation->is_inner;
@@ -193,29 +191,35 @@ void StandingReceives::take(const Envelope& envelope, std::unique_ptr<std::byte[
   receive.storage = std::move(payload);
   receive.head = std::move(head);
   context_.ledger.open(receive);
-  if (!standing.takes_offers) {
-    take_message(standing, receive, envelope);
-  } else {
-    take_offer(standing, receive, envelope);
-  }
+  return receive;
 }
 
-void StandingReceives::take_message(Standing& standing, Operation& receive,
-                                    const Envelope& envelope) {
-  receive.on_completion = &hand_over;
-  receive.capacity = standing.limits.bytes;
-  ++standing.arriving;
+void StandingReceives::take(const Envelope& envelope, std::unique_ptr<std::byte[]> payload,
+                            std::unique_ptr<Head> head, Shards::Guard& guard) {
+  Standing& standing = *find(envelope.key);
+  if (standing.reservation.holder()) wake(standing);
+  standing.reservation.note_taken();
+  if (standing.takes_offers)
+    return take_offer(
+        standing, make_receive(standing, envelope, std::move(payload), std::move(head)), envelope);
+
+  ++std::atomic_ref(standing.arriving);
   const bool fits = envelope.size <= standing.limits.bytes;
-  if (fits && !envelope.is_record()) receive.storage = try_to_allocate(envelope.size);
-  const bool has_memory = envelope.is_record() || receive.storage;
+  if (fits && !envelope.is_record()) payload = try_to_allocate(envelope.size);
+  const bool has_memory = envelope.is_record() || payload;
   if (fits && has_memory) {
-    receive.pieces.emplace_back(receive.storage.get(), envelope.size);
     standing.held_bytes += envelope.size;
     ++standing.held_messages;
   } else {
-    receive.storage.reset();
+    payload.reset();
     ++standing.oversized;
   }
+  guard.release();
+
+  Operation& receive = make_receive(standing, envelope, std::move(payload), std::move(head));
+  receive.on_completion = &hand_over;
+  receive.capacity = standing.limits.bytes;
+  if (fits && has_memory) receive.pieces.emplace_back(receive.storage.get(), envelope.size);
   inbox_.deliveries().match(receive, envelope);
   if (!fits || has_memory) return inbox_.deliveries().fill(receive, {});
   receive.head.reset();
@@ -246,8 +250,9 @@ void StandingReceives::take_offer(Standing& standing, Operation& receive,
 }
 
 void StandingReceives::complete(Operation& receive) {
-  const Shards::Guard guard(context_.shards);
   Standing& standing = standing_of(receive);
+  const Shards::Guard guard(context_.shards,
+                            standing.takes_offers || standing.has_ended || receive.failure);
   if (standing.takes_offers) {
     inbox_.budget().refund(context_.peer(receive.peer()).in, receive.early_charge);
     if (receive.early_charge == 0) --standing.held_messages;
@@ -268,7 +273,7 @@ void StandingReceives::complete(Operation& receive) {
     begin_job(standing);
     context_.ledger.complete(receive);
   }
-  --standing.arriving;
+  --std::atomic_ref(standing.arriving);
   complete_if_ended(standing);
 }
 
@@ -437,7 +442,8 @@ bool StandingReceives::give(Standing& standing, Arrival& arrival) {
     return false;
   }
   const auto taken = inbox_.take_out(arrival);
-  take(taken->envelope, std::move(taken->payload), std::move(taken->head));
+  Shards::Guard guard(context_.shards);
+  take(taken->envelope, std::move(taken->payload), std::move(taken->head), guard);
   return true;
 }
 

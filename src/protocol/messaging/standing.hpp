@@ -34,14 +34,15 @@ struct Standing {
   // The engine's own.
   Operation* operation = nullptr;  ///< Null once it has completed.
   bool takes_offers = false;
+  bool has_ended = false;
   bool is_ranged = false;  ///< All but a subscription to one tag, which may lie within a range.
   std::uint64_t held_bytes = 0;
   std::uint32_t held_messages = 0;  ///< Unreleased messages, or offers outside the early budget.
   std::uint32_t fewest_held = UINT32_MAX;  ///< The fewest that it has held of late.
-  std::uint32_t arriving = 0;              ///< Messages that the handler has yet to be given.
-  std::uint32_t oversized = 0;             ///< Those of them that wait for their turn to fail.
-  Tag next_tag = 0;                        ///< Where a ranged one looks for early arrivals next.
-  bool found_nothing = false;              ///< It has looked at every tag before that one in vain.
+  std::uint32_t arriving = 0;   ///< Messages that the handler has yet to be given. Atomic.
+  std::uint32_t oversized = 0;  ///< Those of them that wait for their turn to fail.
+  Tag next_tag = 0;             ///< Where a ranged one looks for early arrivals next.
+  bool found_nothing = false;   ///< It has looked at every tag before that one in vain.
   /// An early arrival is too large for the room that is left, so no other tag may take that room.
   bool saves_room = false;
   /// Since when a subscription has held messages, kept others waiting, and had none released.
@@ -69,9 +70,9 @@ class StandingReceives {
   /// How many messages like this one could be taken now. Early arrivals go first, and so do
   /// receives that have been posted and not yet run.
   std::uint64_t room_for(const Envelope& envelope, bool is_probe = false);
-  /// Only after `room_for` said yes.
+  /// Only after `room_for` said yes, under the same guard. It releases that as soon as it can.
   void take(const Envelope& envelope, std::unique_ptr<std::byte[]> payload,
-            std::unique_ptr<Head> head);
+            std::unique_ptr<Head> head, Shards::Guard& guard);
 
   void release(Operation& message);
   void accept(std::uint64_t offer_id, Operation& receive);
@@ -108,7 +109,8 @@ class StandingReceives {
   bool give(Standing& standing, Arrival& arrival);
   void finish_feeding(Standing& standing);
   void ask_refused_senders(Standing& standing);
-  void take_message(Standing& standing, Operation& receive, const Envelope& envelope);
+  Operation& make_receive(const Standing& standing, const Envelope& envelope,
+                          std::unique_ptr<std::byte[]> payload, std::unique_ptr<Head> head);
   void take_offer(Standing& standing, Operation& receive, const Envelope& envelope);
   void complete_if_ended(Standing& standing);
 
