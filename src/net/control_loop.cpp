@@ -423,18 +423,26 @@ void ControlLoop::post(Operation& operation) {
   operation.action = [](Operation& posted) {
     abort_on_exception([&] { posted.engine->post(posted); });
   };
-  if (shard != nullptr &&
-      shard_loops_.post(&operation, operation.peer(), operation.kind == Operation::Kind::receive)) {
+  if (operation.kind == Operation::Kind::receive) return post_receive(operation, shard != nullptr);
+  if (shard != nullptr && shard_loops_.post(&operation, operation.peer(), false)) {
     if (is_urgent && shard->is_pausing(os::ElapsedClock::now())) shard->end_pause();
     return;
   }
-  if (operation.kind == Operation::Kind::receive) return post(&operation, true);
   if (operation.kind != Operation::Kind::send) return post_command(&operation);
   const Rank peer = operation.peer();
   post(&operation, false);
   mailbox_.note_send_to(peer);
   hand_offs_->call_a_worker(queue_);
   if (is_urgent && is_grouping_) mailbox_.end_pause();
+}
+
+void ControlLoop::post_receive(Operation& receive, bool is_for_a_shard) {
+  const protocol::ClearPaths& paths = engine_.messaging().clear_paths();
+  const protocol::ClearPaths::Era era = paths.era();
+  const bool can_wait = paths.is_clear(receive, era);
+  if (!is_for_a_shard || !shard_loops_.post(&receive, receive.peer(), can_wait))
+    post(&receive, can_wait);
+  if (paths.era() != era) wake();
 }
 
 bool ControlLoop::may_wait_for_this_core(protocol::Time now) const {

@@ -151,6 +151,7 @@ class ControlLoop final : public protocol::EngineHost {
   template <typename Work>
   void post_notice(Work work);
   void post(Job* job, bool can_wait);
+  void post_receive(protocol::Operation& receive, bool is_for_a_shard);
   /// No later send overtakes it.
   void post_command(Job* job);
   Job* bind(Command& command);

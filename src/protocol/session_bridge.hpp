@@ -20,10 +20,6 @@ class SessionBridge final : public SessionLayer {
 
   [[nodiscard]] const CauseRef& end_cause() const override { return sessions_.end_cause(); }
   [[nodiscard]] bool is_closing() const override { return sessions_.is_closing(); }
-  [[nodiscard]] bool are_all_live() const override {
-    return sessions_.count(PeerState::lost) == 0 && sessions_.count(PeerState::left) == 0 &&
-           sessions_.count(PeerState::readmitting) == 0;
-  }
   void readmit(Operation& readmit) override { sessions_.readmit(readmit); }
   void give_up(Peer& peer, const std::string& why) override { sessions_.give_up(peer, why); }
   void lose(Peer& peer, const std::string& why) override { sessions_.lose(peer, why); }

@@ -21,7 +21,6 @@ class SessionLayer {
 
   [[nodiscard]] virtual const CauseRef& end_cause() const = 0;
   [[nodiscard]] virtual bool is_closing() const = 0;
-  [[nodiscard]] virtual bool are_all_live() const = 0;
   virtual void readmit(Operation& readmit) = 0;
   virtual void give_up(Peer& peer, const std::string& why) = 0;
   virtual void lose(Peer& peer, const std::string& why) = 0;

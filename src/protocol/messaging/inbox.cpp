@@ -33,7 +33,7 @@ Inbox::Inbox(const Context& context, Failures& failures, const Revocations& revo
       backpressure_(context.size(), context.sessions, matcher_, budget_, backlog),
       deliveries_(context, failures, revocations, standing, budget_, matcher_, backlog) {}
 
-void Inbox::post(Operation& receive) {
+bool Inbox::post(Operation& receive) {
   ReceiveQueue& queue = matcher_.queue_for(receive);
   Obstacle obstacle = failures_.obstacle_to(receive);
   if (SourceSet* const set = matcher_.set_of(queue); set != nullptr && !obstacle.cause) {
@@ -42,7 +42,8 @@ void Inbox::post(Operation& receive) {
   if (obstacle.cause) {
     // If earlier ones have yet to fail, they go first, and the task that has them takes this too.
     add_posted(receive, queue);
-    return fail(queue.posted.front(), obstacle);
+    fail(queue.posted.front(), obstacle);
+    return false;
   }
 
   Arrival* const found = matcher_.arrival_for(queue);
@@ -51,7 +52,8 @@ void Inbox::post(Operation& receive) {
     if (queue.posted.empty() && backpressure_.has_probers()) {
       backpressure_.ask(queue.want, {receive.tag, receive.channel}, receive.sources);
     }
-    return add_posted(receive, queue);
+    add_posted(receive, queue);
+    return true;
   }
   matcher_.erase_if_unused(queue);
   receive.bucket = found->bucket;
@@ -59,8 +61,12 @@ void Inbox::post(Operation& receive) {
   const Shards::Guard guard(context_.shards);
   const auto taken = take_out(*found);
   receive.head = std::move(taken->head);
-  if (receive.awaits_buffer) return hold(receive, taken->envelope, std::move(taken->payload));
-  deliveries_.fill_after_post(receive, std::move(taken->payload));
+  if (receive.awaits_buffer) {
+    hold(receive, taken->envelope, std::move(taken->payload));
+  } else {
+    deliveries_.fill_after_post(receive, std::move(taken->payload));
+  }
+  return false;
 }
 
 void Inbox::hold(Operation& receive, const Envelope& envelope,

@@ -20,7 +20,8 @@ class Inbox {
   Inbox(const Context& context, Failures& failures, const Revocations& revocations,
         StandingReceives& standing, Patience& patience, const PostCounts& posts, Backlog& backlog);
 
-  void post(Operation& receive);
+  /// True if it now waits for its message.
+  bool post(Operation& receive);
   /// The buffer that it awaited is there.
   void handle_buffer(Operation& receive);
   void cancel(Operation& receive);

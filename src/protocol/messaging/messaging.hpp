@@ -9,6 +9,7 @@
 
 #include "protocol/base/ledger.hpp"
 #include "protocol/inspections.hpp"
+#include "protocol/messaging/clear_paths.hpp"
 #include "protocol/messaging/inbox.hpp"
 #include "protocol/messaging/lookahead.hpp"
 #include "protocol/messaging/outbox.hpp"
@@ -105,8 +106,10 @@ class Messaging final : public Failures {
   [[nodiscard]] bool keeps_waiting(const Peer& peer) const;
   /// Whether the movers have the buffer of any send to the peer or receive from it.
   [[nodiscard]] static bool has_transfers_with(const Peer& peer) { return peer.transfers > 0; }
-  /// False while posting a receive need not start a turn, since it could do nothing but wait.
+  /// False while a receive whose path is clear need not start a turn, since it could only wait.
   [[nodiscard]] bool could_use_a_receive() const;
+  /// Any thread may ask it.
+  [[nodiscard]] const ClearPaths& clear_paths() const { return clear_paths_; }
 
   [[nodiscard]] CauseRef obstacle_on(ChannelId channel) const override;
   [[nodiscard]] Obstacle obstacle_to(const Operation& operation) const override;
@@ -133,6 +136,7 @@ class Messaging final : public Failures {
 
   /// Why the post that is being run is too old for the present session with one of its peers.
   [[nodiscard]] Obstacle earlier_session_of(const Operation& operation) const;
+  [[nodiscard]] ClearPaths::Era era() const;
   void release_readmits();
   void take_back(Operation& operation);
   bool fail_one_from(Peer& peer, const CauseRef& cause);
@@ -160,6 +164,7 @@ class Messaging final : public Failures {
   Inbox inbox_{context_, *this, revocations_, standing_, outbox_.patience(), posts_, backlog_};
   StandingReceives standing_{context_, *this, inbox_, posts_, backlog_};
   Revocations revocations_{context_, *this, inbox_.deliveries()};
+  ClearPaths clear_paths_{context_.peers};
   Inspections inspections_{context_.reporter};
   Lookahead lookahead_{context_.ledger, inbox_.matcher().source_buckets(), outbox_.queues()};
 };

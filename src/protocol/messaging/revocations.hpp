@@ -35,7 +35,8 @@ class Revocations {
   void handle_closing();
   /// Null unless the channel is revoked.
   [[nodiscard]] CauseRef cause_for(ChannelId channel) const;
-  [[nodiscard]] bool empty() const { return log_.size() == 0; }
+  [[nodiscard]] std::size_t size() const { return log_.size(); }
+  [[nodiscard]] bool empty() const { return size() == 0; }
   /// For a replacement: how many channels this node knows to be revoked, whether or not it has
   /// heard which. The replacement waits for the highest answer. It might never hear of those that
   /// an isolated rank withholds, so any other rank's answer has `are_all_flooded` added.

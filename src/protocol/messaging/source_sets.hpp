@@ -40,6 +40,7 @@ class SourceSets {
 
   /// The peer's session has ended or begun.
   void note_change(Rank rank);
+  [[nodiscard]] std::uint64_t changes() const { return changes_; }
   /// A set fails when one of its members is lost, or when all but this rank have left.
   const Obstacle& obstacle_to(SourceSet& set) {
     if (std::exchange(set.obstacle_as_of, changes_) != changes_) set.obstacle = judge(set);

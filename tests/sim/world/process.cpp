@@ -175,7 +175,9 @@ void Process::post(Operation& operation) {
     if (is_first && send_express(operation)) return;
   }
   const auto command = [&operation](Engine& engine) { engine.post(operation); };
-  if (operation.kind == Operation::Kind::receive && sleep_ == Sleep::sound_asleep) {
+  const protocol::ClearPaths& paths = engine_.messaging().clear_paths();
+  if (operation.kind == Operation::Kind::receive && sleep_ == Sleep::sound_asleep &&
+      paths.is_clear(operation, paths.era())) {
     mailbox_.emplace_back(command);
   } else {
     const bool is_for_a_peer =

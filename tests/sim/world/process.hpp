@@ -27,6 +27,7 @@ class Process final : public protocol::EngineHost {
 
   /// Whether `close` has returned.
   [[nodiscard]] bool has_ended() const { return ended_; }
+  [[nodiscard]] bool is_asleep() const { return sleep_ != Sleep::awake; }
   [[nodiscard]] bool is_writing() const { return stalled_writers_ > 0; }
   protocol::Engine& engine() { return engine_; }
   [[nodiscard]] Station& station() const { return station_; }
