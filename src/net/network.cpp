@@ -103,11 +103,16 @@ class Network::TcpSocket final : public protocol::Socket {
     return std::max<std::uint64_t>(statistics().tcpi_bytes_acked, 1) - 1;  // A SYN counts as one.
   }
 
+  [[nodiscard]] std::size_t undelivered_bytes() const override {
+    int bytes = 0;
+    ioctl(descriptor_.get(), SIOCOUTQ, &bytes);
+    return bytes;
+  }
+
   [[nodiscard]] bool was_break_unprovoked() const override {
     // Once a write has been told of a reset, a read sees what looks like an orderly end.
     if (has_read_end_ && !was_reset_) return true;
-    int unacknowledged = 0;
-    ioctl(descriptor_.get(), SIOCOUTQ, &unacknowledged);
+    const std::size_t unacknowledged = undelivered_bytes();
     // What comes in is acknowledged, after 40 ms or a round trip at most. This thread may see the
     // break much later, so only a later packet shows that the connection outlived that.
     const tcp_info info = statistics();

@@ -52,6 +52,19 @@ TEST(FrameWindow, NeverCountsTooFewAndIsNotHeldShutByOtherFrames) {
   EXPECT_EQ(window.count(), 0U);
 }
 
+TEST(FrameWindow, CountsAHeavyFrameAsSeveralUntilItIsAcknowledged) {
+  FrameWindow window;
+  for (int frame = 0; frame < 10; ++frame) window.add(7);
+  EXPECT_EQ(window.count(), 70U);
+  window.acknowledge(4, 10);
+  EXPECT_EQ(window.count(), 42U);
+  window.acknowledge(10, 10);
+  window.add();
+  window.add();
+  window.acknowledge(11, 12);
+  EXPECT_EQ(window.count(), 1U);
+}
+
 TEST(Reservation, GoesRoundTheRefusedSenders) {
   Reservation reservation;
   for (const Rank expected : {1, 4, 7, 1}) {

@@ -38,6 +38,16 @@ TEST(EagerAllowance, ChargesEightMoreBytesAsEight) {
   EXPECT_TRUE(allowance.allows(8 * kib + 8));
 }
 
+TEST(EagerAllowance, TheNarrowestWindowHoldsAboutOneShareOfRecords) {
+  for (const auto& [connections, share] : {std::pair{1, 256 * kib}, {511, 64 * kib}}) {
+    const EagerAllowance allowance = at_a_receiver_with(connections);
+    EXPECT_EQ(allowance.places_for(8 * kib + 8), 1);
+    const std::uint64_t records = FrameWindow::narrowest / allowance.places_for(32 * kib);
+    EXPECT_LE(records * EagerAllowance::charge_for(32 * kib), share);
+    EXPECT_GT(records * EagerAllowance::charge_for(32 * kib), share / 2);
+  }
+}
+
 TEST(EagerAllowance, AStreamIsPulledUntilItHasDrained) {
   EagerAllowance allowance = at_a_receiver_with(1);
   allowance.count(216 * kib, true, +1);

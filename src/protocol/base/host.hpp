@@ -84,6 +84,8 @@ class Socket {
   [[nodiscard]] virtual Duration queueing_delay() const { return {}; }
   /// How much of what was written has been acknowledged. A relay may have done that.
   [[nodiscard]] virtual std::uint64_t acknowledged_bytes() const = 0;
+  /// How much of what was written has yet to be acknowledged. It waits for no other thread.
+  [[nodiscard]] virtual std::size_t undelivered_bytes() const { return 0; }
   /// After it has broken: false if that may have been the answer to a packet from this end.
   [[nodiscard]] virtual bool was_break_unprovoked() const { return true; }
   /// Reports readable only once this many bytes wait, or the stream has ended.

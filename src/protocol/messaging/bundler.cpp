@@ -9,10 +9,7 @@ namespace landfall::protocol {
 BundlePlace Bundler::offer(Peer& peer, Operation& send) {
   if (context_.shards.is_split()) return {};
   load_.note_message(send.size, context_.wall_time());
-  if (open_ != nullptr ? !could_join(send, open_->whole)
-                       : !is_wanted_by(peer) || !begins_a_run(peer, send)) {
-    return {};
-  }
+  if (open_ != nullptr ? !could_join(peer, send, open_->whole) : !begins_a_run(peer, send)) return {};
   if (!context_.copies.touch(send)) return {};
   if (open_ == nullptr) open(send);
 
@@ -32,17 +29,26 @@ BundlePlace Bundler::offer(Peer& peer, Operation& send) {
 bool Bundler::is_wanted_by(const Peer& peer) const {
   return (peer.out.bundling == Bundling::wanted ||
           (peer.out.bundling == Bundling::accepted && load_.is_heavy(context_.wall_time()))) &&
-         !peer.out.refused && context_.has_cores_for_bundles();
+         context_.has_cores_for_bundles();
 }
 
-bool Bundler::could_join(const Operation& send, const Operation& first) const {
-  return context_.config.bundles.suit(send.size) && send.channel == first.channel &&
-         send.priority == first.priority && Bundle::could_hold(send) && !send.is_lent() &&
+bool Bundler::is_overflow(const Peer& peer, const Operation& send) const {
+  return peer.out.is_overflow(send, context_.wall_time()) &&
+         peer.out.bundling >= Bundling::for_overflow;
+}
+
+bool Bundler::could_join(const Peer& peer, const Operation& send, const Operation& first) const {
+  const BundleRules& rules = context_.config.bundles;
+  const bool is_alike = is_overflow(peer, send)
+                            ? send.size > 0 && send.size <= rules.most_message_bytes && send.priority <= first.priority
+                            : rules.suit(send.size) && send.priority == first.priority;
+  return is_alike && send.channel == first.channel && Bundle::could_hold(send) && !send.is_lent() &&
          send.bad_buffer == BadBuffer::none;
 }
 
 /// It looks at the sends that follow on its tag, and then at the next of each other tag.
 bool Bundler::begins_a_run(const Peer& peer, const Operation& first) const {
+  if (peer.out.refused || !(is_overflow(peer, first) || is_wanted_by(peer))) return false;
   const BundleRules& rules = context_.config.bundles;
   std::uint32_t messages = 0;
   std::uint64_t bytes = 0;
@@ -50,7 +56,7 @@ bool Bundler::begins_a_run(const Peer& peer, const Operation& first) const {
     return messages >= rules.fewest_members && bytes >= rules.least_bundle_bytes;
   };
   const auto count = [&](const Operation& send) {
-    if (messages == peer.out.express_credit() || !could_join(send, first)) return false;
+    if (messages == peer.out.express_credit() || !could_join(peer, send, first)) return false;
     ++messages;
     bytes += send.size;
     return !is_enough();

@@ -8,7 +8,8 @@
 
 namespace landfall::protocol {
 
-/// Decides which of the messages to one peer go at once, and which are announced and pulled.
+/// Decides which of the messages to one peer go at once, and which are announced and pulled. Those
+/// that `Outbox` paces need no room here, but use it up.
 ///
 /// Pulling costs a round trip and four wake-ups, which is more than a mid-sized message's bytes do.
 /// But only pulled bytes keep to the receiver's window, and only they spread over its movers. So
@@ -48,6 +49,11 @@ class EagerAllowance {
 
   /// How many messages and probes may be unacknowledged. The receiver keeps a reply for each.
   [[nodiscard]] std::uint32_t window_frames() const { return window_frames_; }
+
+  /// How many of those a paced message counts as, so that the narrowest window holds about one share.
+  [[nodiscard]] std::uint8_t places_for(std::uint64_t size) const {
+    return 1 + charge_for(size) * FrameWindow::narrowest / share_bytes_;
+  }
 
   /// Whether a head may be pushed on top of what is unconfirmed.
   [[nodiscard]] bool is_mostly_unused() const {

@@ -118,6 +118,8 @@ struct Outflow {
   bool probed = false;   ///< The receiver reports its new receives to us.
   /// Links sets this on a connection so slow that whole records keep being broken off.
   bool pulls_large = false;
+  /// Links sets this once the connection has long been the limit, as under a cap on each flow.
+  bool overflows = false;
   bool failing = false;  ///< The session is over, and some of its operations have yet to fail.
 
   [[nodiscard]] bool has_parked_output() const {
@@ -131,6 +133,10 @@ struct Outflow {
     if (!has_unsent()) return false;
     return express_credit() > 0 ||
            (window.count() < usual_limit() + headroom && ready.has_priority_above(usual_priority));
+  }
+  /// Whether the movers, which can use several flows, should carry it. An urgent one has not waited.
+  [[nodiscard]] bool is_overflow(const Operation& send, Time now) const {
+    return overflows && now - send.posted_at >= 2ms;
   }
   [[nodiscard]] bool is_pushing() const { return push.send != nullptr && !failing; }
   [[nodiscard]] bool has_output() const { return has_messages() || is_pushing(); }

@@ -16,12 +16,16 @@ class FrameWindow {
   static constexpr std::uint32_t acknowledge_every = 128;
   /// A limit must be at least this, so that a full window always earns an acknowledgement.
   static constexpr std::uint32_t least_limit = 2 * acknowledge_every;
+  /// A sender that pings may keep to as few as this. Fewer records would not fill a write.
+  static constexpr std::uint32_t narrowest = 64;
 
   [[nodiscard]] std::uint32_t count() const { return count_; }
 
-  void add() {
-    ++count_;
-    ++since_mark_;
+  /// A frame may count as several.
+  void add(std::uint8_t weight = 1) {
+    heaviest_ = count_ == 0 ? weight : std::max(heaviest_, weight);
+    count_ += weight;
+    since_mark_ += weight;
   }
 
   /// Both arguments count all of the stream's frames, of any kind.
@@ -31,13 +35,15 @@ class FrameWindow {
       since_mark_ = 0;
       mark_ = sent;
     }
-    count_ = static_cast<std::uint32_t>(std::min<std::uint64_t>(count_, sent - acknowledged));
+    count_ = std::min<std::uint64_t>(count_, (sent - acknowledged) * heaviest_);
+    since_mark_ = std::min(since_mark_, count_);
   }
 
  private:
   std::uint64_t mark_ = 0;  ///< A place in the stream that is not acknowledged yet.
-  std::uint32_t count_ = 0;
-  std::uint32_t since_mark_ = 0;
+  std::uint16_t count_ = 0;
+  std::uint16_t since_mark_ = 0;
+  std::uint8_t heaviest_ = 1;  ///< Since the count was last 0.
 };
 
 }  // namespace landfall::protocol

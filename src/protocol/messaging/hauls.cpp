@@ -20,14 +20,16 @@ bool continues(const Bundle& haul, const Operation& receive) {
   const Operation& whole = haul.whole;
   return receive.peer() == whole.peer() && receive.place.number == whole.place.number &&
          receive.place.offset == whole.place.offset + whole.size &&
-         receive.priority == whole.priority;
+         receive.priority <= whole.priority;
 }
 
 }  // namespace
 
 Bundling Hauls::wish() const {
   const Time now = context_.wall_time();
-  if (now < declines_until_ || !context_.has_cores_for_bundles()) return Bundling::declined;
+  if (context_.shards.is_split()) return Bundling::has_shards;
+  if (now < declines_until_) return Bundling::declined;
+  if (!context_.has_cores_for_bundles()) return Bundling::for_overflow;
   return load_.is_heavy(now) ? Bundling::wanted : Bundling::accepted;
 }
 

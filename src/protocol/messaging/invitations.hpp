@@ -10,8 +10,14 @@
 
 namespace landfall::protocol {
 
-/// What a receiver thinks of bundles. If it only accepts them, the sender's own load decides.
-enum class Bundling : std::uint8_t { declined, accepted, wanted };
+/// What a receiver thinks of bundles.
+enum class Bundling : std::uint8_t {
+  declined,
+  has_shards,    ///< Declined, and blocks should not be pulled either.
+  for_overflow,  ///< Only for what the control connection cannot carry.
+  accepted,      ///< The sender's own load decides.
+  wanted,
+};
 
 /// What a sender may send unasked, beyond the share that every connection has.
 struct Invitation {

@@ -105,6 +105,12 @@ bool Outbox::is_record(const Operation& send) const {
   return send.size <= context_.config.eager_bytes / 8 || send.peer() == context_.config.rank;
 }
 
+/// The movers spread a stream of blocks over more threads, which shards have done already.
+bool Outbox::is_paced(const Peer& peer, const Operation& send) const {
+  const bool has_shards = context_.shards.is_split() || peer.out.bundling == Bundling::has_shards;
+  return send.size <= context_.config.eager_bytes / (has_shards ? 1 : 8);
+}
+
 bool Outbox::lay_out_eager(const Operation& send, wire::FrameWriter& writer) const {
   return is_record(send) ? Copies::add_copy(send, header_of(send, FrameType::eager), 0, writer)
                          : lay_out_block(send, send.size, writer);
@@ -228,6 +234,7 @@ void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
   }
   bundler_.close();
   if (out.ready.empty()) out.allowance.end_run();
+  if (out.ready.empty() && peer.transfers == 0) out.overflows = false;
   if (out.is_clear() && (out.refused || out.probed)) {
     out.refused = out.probed = false;
     context_.sessions.send(peer, {.type = FrameType::caught_up});
@@ -251,7 +258,7 @@ bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& write
   }
   // A record whose buffer is bad is announced, and then fails at both ends as a tile does.
   send.eager = !send.with_movers && send.bad_buffer == BadBuffer::none &&
-               room_for(peer).allows(send.size) &&
+               (room_for(peer).allows(send.size) || (is_paced(peer, send) && !peer.out.is_overflow(send, context_.wall_time()))) &&
                (!peer.out.pulls_large || send.size <= most_eager_bytes_on_a_slow_link);
   if (send.eager)
     send.eager = context_.copies.gather(peer, send, [&] { return lay_out_eager(send, writer); });
@@ -275,7 +282,7 @@ void Outbox::mark_written(Peer& peer, Operation& send) {
   send.sequence = peer.stream.sent;
   peer.stream.sent = end_of(send);
   if (peer.out.express_credit() > 0) peer.out.usual_priority = send.priority;
-  peer.out.window.add();
+  peer.out.window.add(send.eager && is_paced(peer, send) ? peer.out.allowance.places_for(send.size) : 1);
   if (peer.out.in_flight.empty()) ++peers_with_flights_;
   peer.out.in_flight.push_back(send);
   if (send.size <= context_.config.eager_bytes) peer.out.allowance.count(send.size, send.eager, +1);

@@ -63,6 +63,8 @@ class Outbox {
  private:
   /// Whether this message, if it is eager, has its payload in its own frame.
   [[nodiscard]] bool is_record(const Operation& send) const;
+  /// Whether it waits for the window rather than be pulled, which would cost more than its bytes.
+  [[nodiscard]] bool is_paced(const Peer& peer, const Operation& send) const;
   /// False, with nothing added, if its buffer is bad.
   bool lay_out_eager(const Operation& send, wire::FrameWriter& writer) const;
   /// Likewise for an announcement and the first `bytes` of a head that is the whole message.

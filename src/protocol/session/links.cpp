@@ -276,6 +276,7 @@ void Links::flush(Peer& peer) {
   Link& link = *peer.link;
   // A posting thread that is inside the lane will ask for another flush when it leaves.
   if (!peer.lane.is_closed() && !peer.abandoned_link) return link.await_writable(false);
+  const bool was_blocked = link.held_until == never && link.holds_output();
   int error = link.held_until == never ? link.write() : 0;
   if (error == 0 && (!link.holds_output() || link.held_until != never)) {
     bool hold = may_hold_confirms(peer);
@@ -287,7 +288,7 @@ void Links::flush(Peer& peer) {
     }
     const std::uint64_t sent_before = peer.stream.sent;
     if (link.synced && !link.retiring) write_stream(peer, writer);
-    if (link.synced && link.pacer.wants_ping(peer.out.window.count(), peer.out.usual_limit())) {
+    if (link.synced && link.pacer.wants_ping(peer.out.window.count(), peer.out.usual_limit(), was_blocked)) {
       link.pacer.note_ping(peer.stream.sent, link.socket().round_trip(), context_.wall_time());
       link.ping_owed = true;
       hold = false;

@@ -30,6 +30,21 @@ bool leaves_the_lane_open(const wire::Frame& frame) {
          (frame.type == confirm && frame.code == ErrorCode::ok);
 }
 
+Pacer::Path path_to(const Peer& peer) {
+  constexpr std::size_t bytes_of_a_full_path = 32 << 10;
+  const bool is_clear = peer.out.window.count() <= peer.out.usual_limit() / 4;
+  if (!peer.out.has_unsent()) return is_clear ? Pacer::Path::clear : Pacer::Path::ordinary;
+  if (peer.link->socket().undelivered_bytes() >= bytes_of_a_full_path) return Pacer::Path::full;
+  return is_clear ? Pacer::Path::dry : Pacer::Path::ordinary;
+}
+
+/// It follows all of a read, which may hold later acknowledgements than the answer.
+void set_pace(Peer& peer, Time now) {
+  Pacer& pacer = peer.link->pacer;
+  peer.out.pace = pacer.handle_answer(peer.out.usual_limit(), path_to(peer), now);
+  if (pacer.stays_full(now)) peer.out.overflows = true;
+}
+
 }  // namespace
 
 bool Links::handle_socket(Token token, bool readable) {
@@ -92,9 +107,13 @@ bool Links::read_once(Peer& peer) {
   if (is_gone() || peer.link->awaits_node) return false;
   Link& link = *peer.link;
   link.keep(rest);
+  if (link.pacer.is_answered(peer.stream.acknowledged)) set_pace(peer, context_.wall_time());
   if (const std::uint64_t frames = peer.stream.received - received; frames > 0)
     link.frame_bytes = std::max((bytes.size() - rest.size()) / frames, sizeof(wire::Frame));
   const bool was_full = moved.bytes == asked;
+  // A turn writes to every peer, so one that has fallen behind takes more at a time.
+  if (turn_->is_group ? turn_->bytes_read > 2 * bytes_in_a_turn : was_full && most == bytes_in_a_long_turn)
+    expect_a_group();
   if (was_full && !link.pushed && asked == bytes_before_a_block) link.carries_blocks = false;
   const bool goes_on = was_full && (link.pushed || asked == bytes_before_a_block);
   const bool is_stream = !link.carries_blocks && !turn_->is_group && moved.bytes > asked / 2;
@@ -241,12 +260,11 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   if (frame.priority != 0) take_hold_up(peer, frame.priority);
   peer.out.allowance.set_share(frame.channel, static_cast<std::uint32_t>(frame.tag));
   peer.out.push.is_invited = frame.extra != 0;
-  peer.out.bundling = link.is_short ? static_cast<Bundling>(frame.patient) : Bundling::declined;
+  peer.out.bundling = std::min(static_cast<Bundling>(frame.patient),
+                               link.is_short ? Bundling::wanted : Bundling::for_overflow);
   if (frame.size > stream.acknowledged) {
     stream.acknowledge(frame.size);
     messaging_.handle_acknowledged(peer);
-    peer.out.pace =
-        link.pacer.handle_acknowledged(frame.size, peer.out.usual_limit(), context_.wall_time());
   }
 
   if (frame.type == FrameType::sync) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/base/config.hpp"
+#include "protocol/messaging/frame_window.hpp"
 
 namespace landfall::protocol {
 
@@ -13,35 +14,60 @@ namespace landfall::protocol {
 /// A receiver that is short of CPU lets TCP's buffers fill with tens of milliseconds of records. So
 /// a sender that has used half of its limit pings, times the answer, and moves the limit towards
 /// what the path and a short queue hold.
+///
+/// An answer is also late when either end pauses or has a long turn. A lower limit would not hasten
+/// that, and would leave the path idle. So the limit rises whenever the path has run dry.
 class Pacer {
  public:
-  /// Whether a ping should follow what has been written. `sent` is the stream's count.
-  [[nodiscard]] bool wants_ping(std::uint32_t unacknowledged, std::uint32_t limit) const {
-    return pinged_at_ == never && unacknowledged >= limit / 2;
+  /// What the answer found.
+  enum class Path : std::uint8_t {
+    ordinary,
+    clear,  ///< Nearly all that was written has been read.
+    dry,   ///< Sends wait, although nearly all that was written has been read.
+    full,  ///< Sends wait, and TCP has yet to deliver many earlier ones.
+  };
+
+  /// Whether a ping should follow what has been written, after a wait for the socket or not.
+  [[nodiscard]] bool wants_ping(std::uint32_t unacknowledged, std::uint32_t limit,
+                                bool was_blocked) const {
+    return pinged_at_ == never && unacknowledged >= (was_blocked ? FrameWindow::narrowest : limit) / 2;
   }
+  /// `sent` is the stream's count.
   void note_ping(std::uint64_t sent, Duration round_trip, Time now) {
     awaited_ = sent;
     pinged_at_ = now;
     allowed_ = 2 * round_trip + longest_queue;
   }
+  [[nodiscard]] bool is_answered(std::uint64_t acknowledged) const {
+    return pinged_at_ != never && acknowledged >= awaited_;
+  }
 
   /// Returns the new limit.
-  std::uint32_t handle_acknowledged(std::uint64_t acknowledged, std::uint32_t limit, Time now) {
-    if (pinged_at_ == never || acknowledged < awaited_) return limit;
+  std::uint32_t handle_answer(std::uint32_t limit, Path path, Time now) {
+    // A window that goes in one write has its ping at the end, so a slow path seems dry once.
+    const bool was_full = std::exchange(is_full_, path == Path::full);
+    if (!is_full_ && !(was_full && path == Path::dry)) full_since_ = never;
+    if (is_full_) full_since_ = std::min(full_since_, pinged_at_);
     const Duration waited = std::max<Duration>(now - std::exchange(pinged_at_, never), 1us);
-    const double change = std::clamp(std::chrono::duration<double>(allowed_) / waited, 0.5, 2.0);
-    return std::max<std::uint32_t>(limit * change, least_limit);
+    const double least_change = path == Path::dry ? 2 : path == Path::clear ? 1 : 0.5;
+    const double change =
+        std::clamp(std::chrono::duration<double>(allowed_) / waited, least_change, 2.0);
+    return std::max<std::uint32_t>(limit * change, FrameWindow::narrowest);
   }
+
+  /// Whether the connection itself has been the limit for longer than a burst lasts.
+  [[nodiscard]] bool stays_full(Time now) const { return is_full_ && full_since_ <= now - longest_burst; }
 
  private:
   /// A receiver that groups its records may answer a millisecond late.
   static constexpr Duration longest_queue = 1500us;
-  /// Fewer would not fill a write, and each would cost more.
-  static constexpr std::uint32_t least_limit = 64;
+  static constexpr Duration longest_burst = 20ms;
 
   std::uint64_t awaited_ = 0;
   Time pinged_at_ = never;
+  Time full_since_ = never;
   Duration allowed_{};
+  bool is_full_ = false;
 };
 
 }  // namespace landfall::protocol

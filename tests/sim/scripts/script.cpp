@@ -55,9 +55,9 @@ void Script::run_until_done(const Record& record) {
   run_until([&] { return bool(record.done); });
 }
 
-const Record& Script::post(Application& application, Record plan) {
+const Record& Script::post(Application& application, Record plan, std::int32_t priority) {
   const std::size_t number = cluster_.stage().history.records.size();
-  application.post(std::move(plan));
+  application.post(std::move(plan), priority);
   return cluster_.stage().history.records.at(number);
 }
 

@@ -55,7 +55,7 @@ class Script {
 
   // What the programs do. Each acts on the latest process of the rank.
   const Record& post(Rank rank, Record plan) { return post(process(rank), std::move(plan)); }
-  const Record& post(Application& application, Record plan);
+  const Record& post(Application& application, Record plan, std::int32_t priority = 0);
   const Record& send(Rank from, Rank to, std::uint64_t bytes = 8, Tag tag = 0);
   const Record& receive(Rank rank, Sources from, std::uint64_t bytes = 8, Tag tag = 0);
   Transfer transfer(Rank from, Rank to, std::uint64_t bytes = 8, Tag tag = 0);

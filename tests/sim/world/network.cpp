@@ -39,6 +39,7 @@ class Descriptor final : public protocol::Socket {
   [[nodiscard]] std::uint64_t acknowledged_bytes() const override {
     return tcp_.acknowledged_bytes();
   }
+  [[nodiscard]] std::size_t undelivered_bytes() const override { return tcp_.undelivered_bytes(); }
   [[nodiscard]] bool was_break_unprovoked() const override { return tcp_.was_break_unprovoked(); }
   void wake_at(std::size_t bytes) override { tcp_.wake_at(bytes); }
   void limit_wire_bytes(std::size_t /*bytes*/) override {}

@@ -36,6 +36,9 @@ class Tcp {
   [[nodiscard]] protocol::Duration round_trip() const;
   [[nodiscard]] protocol::Duration queueing_delay() const { return queueing_delay_; }
   std::uint64_t acknowledged_bytes();
+  [[nodiscard]] std::size_t undelivered_bytes() const {
+    return far_ == nullptr || is_swallowed_ ? 0 : written_.size() - far_->taken_bytes_;
+  }
   [[nodiscard]] bool was_break_unprovoked() const {
     return far_ == nullptr || far_->taken_bytes_ >= written_.size();
   }

@@ -1,0 +1,90 @@
+// A backlog of records keeps its path busy, and goes to the movers only when one flow is too few.
+
+#include "tests/sim/scripts/script.hpp"
+
+namespace landfall::sim {
+namespace {
+
+const Record& send_to_rank_0(Script& script, Tag tag, std::uint64_t bytes, std::int32_t priority) {
+  return script.post(script.process(1),
+                     {.kind = Record::Kind::send, .peers = 0, .tags = {tag, tag}, .bytes = bytes},
+                     priority);
+}
+
+/// From rank 1 to rank 0, each with a tag and a priority of its own.
+std::vector<Transfer> burst(Script& script, Tag count, std::uint64_t bytes) {
+  std::vector<const Record*> receives;
+  for (Tag tag = 0; tag < count; ++tag) receives.push_back(&script.receive(0, 1, bytes, tag));
+  script.run_for(10ms);
+  std::vector<Transfer> transfers;
+  for (Tag tag = 0; tag < count; ++tag) {
+    const auto priority = static_cast<std::int32_t>(tag * 7919 % count);
+    transfers.push_back({send_to_rank_0(script, tag, bytes, priority), *receives[tag]});
+  }
+  return transfers;
+}
+
+bool has_bundled(Script& script) {
+  return script.process(1).process().engine().outbox().bundler().last_number() > 0;
+}
+
+/// The narrowest window would need 47 of its moments.
+TEST(Bursts, AreNotSlowedByASenderThatLooksOnlyNowAndThen) {
+  Script script({.physics = {.latency = 300us, .bytes_per_second = 20'000'000'000}});
+  const auto transfers = burst(script, 3000, 128);
+  for (int moment = 0; moment < 15; ++moment) {
+    script.run_for(500us);
+    script.pause(1, 3ms);
+    script.run_for(3ms);
+  }
+  EXPECT_THAT(transfers, Each(Arrived()));
+}
+
+TEST(Bursts, OfTheLongestRecordsNeedNoMovers) {
+  Script script({.physics = {.bytes_per_second = 20'000'000'000}});
+  script.transfer(1, 0);
+  script.run_for(10ms);
+  const std::uint64_t dials = script.dials();
+  const auto transfers = burst(script, 200, 32 << 10);
+  script.run_for(100ms);
+  EXPECT_THAT(transfers, Each(Arrived()));
+  EXPECT_EQ(script.dials(), dials);
+}
+
+TEST(Bursts, ThatAFlowCarriesSoonStayOnIt) {
+  Script script({.physics = {.bytes_per_second = 100'000'000}});
+  const auto transfers = burst(script, 400, 4096);
+  script.run_for(100ms);
+  EXPECT_THAT(transfers, Each(Arrived()));
+  EXPECT_FALSE(has_bundled(script));
+}
+
+TEST(Bursts, ThatKeepAFlowFullOverflowIntoBundlesWhichAnUrgentRecordPasses) {
+  Script script({.physics = {.bytes_per_second = 20'000'000}});
+  const auto transfers = burst(script, 2000, 4096);
+  const Record& urgent = script.receive(0, 1, 4096, 5000);
+  script.run_until([&] { return has_bundled(script); });
+  send_to_rank_0(script, 5000, 4096, 5000);
+  script.run_until_done(urgent);
+  EXPECT_LT(std::ranges::count_if(transfers, [](const Transfer& each) { return each.receive.succeeded(); }),
+            1000);
+  script.run_for(1s);
+  EXPECT_THAT(transfers, Each(Arrived()));
+}
+
+TEST(Bursts, ThatOverflowSurviveDamageAndResets) {
+  sweep(0ms, 60ms, 30ms, [](Duration until_fault) {
+    Script script({.physics = {.bytes_per_second = 20'000'000}});
+    const auto transfers = burst(script, 2000, 4096);
+    script.run_until([&] { return has_bundled(script); });
+    script.run_for(until_fault);
+    script.flip_a_bit(1, 0);
+    script.run_for(20ms);
+    script.reset_connections(0);
+    script.run_for(3s);
+    EXPECT_THAT(transfers, Each(Arrived()));
+  });
+}
+
+}  // namespace
+}  // namespace landfall::sim
