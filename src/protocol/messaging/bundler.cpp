@@ -9,7 +9,8 @@ namespace landfall::protocol {
 BundlePlace Bundler::offer(Peer& peer, Operation& send) {
   if (context_.shards.is_split()) return {};
   load_.note_message(send.size, context_.wall_time());
-  if (open_ != nullptr ? !could_join(peer, send, open_->whole) : !begins_a_run(peer, send)) return {};
+  if (open_ != nullptr ? !could_join(peer, send, open_->whole) : !begins_a_run(peer, send))
+    return {};
   if (!context_.copies.touch(send)) return {};
   if (open_ == nullptr) open(send);
 
@@ -40,7 +41,8 @@ bool Bundler::is_overflow(const Peer& peer, const Operation& send) const {
 bool Bundler::could_join(const Peer& peer, const Operation& send, const Operation& first) const {
   const BundleRules& rules = context_.config.bundles;
   const bool is_alike = is_overflow(peer, send)
-                            ? send.size > 0 && send.size <= rules.most_message_bytes && send.priority <= first.priority
+                            ? send.size > 0 && send.size <= rules.most_message_bytes &&
+                                  send.priority <= first.priority
                             : rules.suit(send.size) && send.priority == first.priority;
   return is_alike && send.channel == first.channel && Bundle::could_hold(send) && !send.is_lent() &&
          send.bad_buffer == BadBuffer::none;

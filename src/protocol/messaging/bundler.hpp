@@ -41,7 +41,8 @@ class Bundler {
 
   [[nodiscard]] bool is_wanted_by(const Peer& peer) const;
   [[nodiscard]] bool is_overflow(const Peer& peer, const Operation& send) const;
-  [[nodiscard]] bool could_join(const Peer& peer, const Operation& send, const Operation& first) const;
+  [[nodiscard]] bool could_join(const Peer& peer, const Operation& send,
+                                const Operation& first) const;
   [[nodiscard]] bool begins_a_run(const Peer& peer, const Operation& first) const;
   void open(const Operation& first);
 

@@ -10,7 +10,8 @@
 
 namespace landfall::protocol {
 
-/// Tells posting threads which receives cannot fail at once, so that those need not wake the engine.
+/// Tells posting threads which receives cannot fail at once, so that those need not wake the
+/// engine.
 ///
 /// An era ends whenever a channel is revoked or a session begins or ends. In the first, nothing is
 /// in any receive's way. In a later one, the engine notes each channel and source that it has found

@@ -50,7 +50,8 @@ class EagerAllowance {
   /// How many messages and probes may be unacknowledged. The receiver keeps a reply for each.
   [[nodiscard]] std::uint32_t window_frames() const { return window_frames_; }
 
-  /// How many of those a paced message counts as, so that the narrowest window holds about one share.
+  /// How many of those a paced message counts as, so that the narrowest window holds about one
+  /// share.
   [[nodiscard]] std::uint8_t places_for(std::uint64_t size) const {
     return 1 + charge_for(size) * FrameWindow::narrowest / share_bytes_;
   }

@@ -134,7 +134,8 @@ struct Outflow {
     return express_credit() > 0 ||
            (window.count() < usual_limit() + headroom && ready.has_priority_above(usual_priority));
   }
-  /// Whether the movers, which can use several flows, should carry it. An urgent one has not waited.
+  /// Whether the movers, which can use several flows, should carry it. An urgent one has not
+  /// waited.
   [[nodiscard]] bool is_overflow(const Operation& send, Time now) const {
     return overflows && now - send.posted_at >= 2ms;
   }

@@ -256,9 +256,10 @@ bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& write
     mark_written(peer, send);
     return true;
   }
+  const bool has_room = room_for(peer).allows(send.size) ||
+                        (is_paced(peer, send) && !peer.out.is_overflow(send, context_.wall_time()));
   // A record whose buffer is bad is announced, and then fails at both ends as a tile does.
-  send.eager = !send.with_movers && send.bad_buffer == BadBuffer::none &&
-               (room_for(peer).allows(send.size) || (is_paced(peer, send) && !peer.out.is_overflow(send, context_.wall_time()))) &&
+  send.eager = !send.with_movers && send.bad_buffer == BadBuffer::none && has_room &&
                (!peer.out.pulls_large || send.size <= most_eager_bytes_on_a_slow_link);
   if (send.eager)
     send.eager = context_.copies.gather(peer, send, [&] { return lay_out_eager(send, writer); });
@@ -282,7 +283,10 @@ void Outbox::mark_written(Peer& peer, Operation& send) {
   send.sequence = peer.stream.sent;
   peer.stream.sent = end_of(send);
   if (peer.out.express_credit() > 0) peer.out.usual_priority = send.priority;
-  peer.out.window.add(send.eager && is_paced(peer, send) ? peer.out.allowance.places_for(send.size) : 1);
+  const std::uint32_t places =
+      send.eager && is_paced(peer, send) ? peer.out.allowance.places_for(send.size) : 1;
+  // The last to fit must leave the headroom to urgent ones.
+  peer.out.window.add(std::clamp(peer.out.express_credit(), 1U, places));
   if (peer.out.in_flight.empty()) ++peers_with_flights_;
   peer.out.in_flight.push_back(send);
   if (send.size <= context_.config.eager_bytes) peer.out.allowance.count(send.size, send.eager, +1);

@@ -288,7 +288,8 @@ void Links::flush(Peer& peer) {
     }
     const std::uint64_t sent_before = peer.stream.sent;
     if (link.synced && !link.retiring) write_stream(peer, writer);
-    if (link.synced && link.pacer.wants_ping(peer.out.window.count(), peer.out.usual_limit(), was_blocked)) {
+    if (link.synced &&
+        link.pacer.wants_ping(peer.out.window.count(), peer.out.usual_limit(), was_blocked)) {
       link.pacer.note_ping(peer.stream.sent, link.socket().round_trip(), context_.wall_time());
       link.ping_owed = true;
       hold = false;

@@ -35,8 +35,8 @@ class Links {
   void hang_up(Peer& peer);
   /// The last frame of a session. Its connection may be the only one that still reaches the peer.
   void tell_of_loss(Peer& peer, std::string_view why);
-  /// The next turn follows a pause, or is behind. It reads all that has gathered, since a second turn for the
-  /// rest would write to each peer again.
+  /// The next turn follows a pause, or is behind. It reads all that has gathered, since a second
+  /// turn for the rest would write to each peer again.
   void expect_a_group() { turn_->expects_a_group = true; }
   void begin_turn() {
     turn_->is_group = std::exchange(turn_->expects_a_group, false);

@@ -112,7 +112,8 @@ bool Links::read_once(Peer& peer) {
     link.frame_bytes = std::max((bytes.size() - rest.size()) / frames, sizeof(wire::Frame));
   const bool was_full = moved.bytes == asked;
   // A turn writes to every peer, so one that has fallen behind takes more at a time.
-  if (turn_->is_group ? turn_->bytes_read > 2 * bytes_in_a_turn : was_full && most == bytes_in_a_long_turn)
+  if (turn_->is_group ? turn_->bytes_read > 2 * bytes_in_a_turn
+                      : was_full && most == bytes_in_a_long_turn)
     expect_a_group();
   if (was_full && !link.pushed && asked == bytes_before_a_block) link.carries_blocks = false;
   const bool goes_on = was_full && (link.pushed || asked == bytes_before_a_block);

@@ -23,14 +23,15 @@ class Pacer {
   enum class Path : std::uint8_t {
     ordinary,
     clear,  ///< Nearly all that was written has been read.
-    dry,   ///< Sends wait, although nearly all that was written has been read.
-    full,  ///< Sends wait, and TCP has yet to deliver many earlier ones.
+    dry,    ///< Sends wait, although nearly all that was written has been read.
+    full,   ///< Sends wait, and TCP has yet to deliver many earlier ones.
   };
 
   /// Whether a ping should follow what has been written, after a wait for the socket or not.
   [[nodiscard]] bool wants_ping(std::uint32_t unacknowledged, std::uint32_t limit,
                                 bool was_blocked) const {
-    return pinged_at_ == never && unacknowledged >= (was_blocked ? FrameWindow::narrowest : limit) / 2;
+    return pinged_at_ == never &&
+           unacknowledged >= (was_blocked ? FrameWindow::narrowest : limit) / 2;
   }
   /// `sent` is the stream's count.
   void note_ping(std::uint64_t sent, Duration round_trip, Time now) {
@@ -49,14 +50,16 @@ class Pacer {
     if (!is_full_ && !(was_full && path == Path::dry)) full_since_ = never;
     if (is_full_) full_since_ = std::min(full_since_, pinged_at_);
     const Duration waited = std::max<Duration>(now - std::exchange(pinged_at_, never), 1us);
-    const double least_change = path == Path::dry ? 2 : path == Path::clear ? 1 : 0.5;
-    const double change =
-        std::clamp(std::chrono::duration<double>(allowed_) / waited, least_change, 2.0);
+    if (path == Path::dry) return 2 * limit;
+    const double change = std::clamp(std::chrono::duration<double>(allowed_) / waited,
+                                     path == Path::clear ? 1.0 : 0.5, 2.0);
     return std::max<std::uint32_t>(limit * change, FrameWindow::narrowest);
   }
 
   /// Whether the connection itself has been the limit for longer than a burst lasts.
-  [[nodiscard]] bool stays_full(Time now) const { return is_full_ && full_since_ <= now - longest_burst; }
+  [[nodiscard]] bool stays_full(Time now) const {
+    return is_full_ && full_since_ <= now - longest_burst;
+  }
 
  private:
   /// A receiver that groups its records may answer a millisecond late.

@@ -66,7 +66,8 @@ TEST(Bursts, ThatKeepAFlowFullOverflowIntoBundlesWhichAnUrgentRecordPasses) {
   script.run_until([&] { return has_bundled(script); });
   send_to_rank_0(script, 5000, 4096, 5000);
   script.run_until_done(urgent);
-  EXPECT_LT(std::ranges::count_if(transfers, [](const Transfer& each) { return each.receive.succeeded(); }),
+  EXPECT_LT(std::ranges::count_if(transfers,
+                                  [](const Transfer& each) { return each.receive.succeeded(); }),
             1000);
   script.run_for(1s);
   EXPECT_THAT(transfers, Each(Arrived()));
