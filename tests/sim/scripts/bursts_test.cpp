@@ -61,14 +61,14 @@ TEST(Bursts, ThatAFlowCarriesSoonStayOnIt) {
 
 TEST(Bursts, ThatKeepAFlowFullOverflowIntoBundlesWhichAnUrgentRecordPasses) {
   Script script({.physics = {.bytes_per_second = 20'000'000}});
-  const auto transfers = burst(script, 2000, 4096);
+  const auto transfers = burst(script, 500, 16 << 10);
   const Record& urgent = script.receive(0, 1, 4096, 5000);
   script.run_until([&] { return has_bundled(script); });
   send_to_rank_0(script, 5000, 4096, 5000);
   script.run_until_done(urgent);
   EXPECT_LT(std::ranges::count_if(transfers,
                                   [](const Transfer& each) { return each.receive.succeeded(); }),
-            1000);
+            250);
   script.run_for(1s);
   EXPECT_THAT(transfers, Each(Arrived()));
 }
@@ -76,7 +76,7 @@ TEST(Bursts, ThatKeepAFlowFullOverflowIntoBundlesWhichAnUrgentRecordPasses) {
 TEST(Bursts, ThatOverflowSurviveDamageAndResets) {
   sweep(0ms, 60ms, 30ms, [](Duration until_fault) {
     Script script({.physics = {.bytes_per_second = 20'000'000}});
-    const auto transfers = burst(script, 2000, 4096);
+    const auto transfers = burst(script, 500, 16 << 10);
     script.run_until([&] { return has_bundled(script); });
     script.run_for(until_fault);
     script.flip_a_bit(1, 0);
