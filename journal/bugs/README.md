@@ -50,6 +50,7 @@ names, so search the whole page too.
 - [The adapter trusted parts of libgomp's layout that it had not checked](openmp-03-other-layouts.md)
 - [OpenMP faults whose fixes break other programs](openmp-04-hangs-that-trade.md)
 - [OpenMP callbacks ran under the thread number 0, beside the program](openmp-callbacks-under-number-zero.md)
+- [A lost peer's error waited 15 s behind GCC's OpenMP tasks](openmp-error-behind-ready-tasks.md)
 - [An OpenMP task read the freed captures or arguments of its callback](openmp-tasks-outlive-their-callback.md)
 - [One callback on thread 0 shut out the OpenMP team](programs-02-thread-zero.md)
 - [The task group round a callback held its OpenMP worker](programs-04-held-workers.md)
@@ -247,6 +248,7 @@ names, so search the whole page too.
 - [A power cut undid `finish`](saves-18-power-cut-undoes-finish.md)
 - [A hung mount hung a save with no word](saves-20-hung-mount.md)
 - [Copies in memory cost a quarter too much](saves-22-copies-cost-more-memory.md)
+- [A checkpoint in memory cost a rank one more copy than the manual said](saves-keep-a-third-copy.md)
 - [A second survey resumed from the first one's checkpoint](second-survey-resumed-the-first.md)
 - [A twin that was refused in its first save saved after the other run's `finish` (open)](silences-02-twin-refused-in-a-save.md)
 - [No save after `restore` had refused a draft beside an older checkpoint (open)](silences-03-no-save-after-a-refused-draft.md)
@@ -688,7 +690,6 @@ names, so search the whole page too.
 - [One failed tile to self failed every operation with self, and the next message slipped](new-tile-to-self-fails-others.md)
 - [A peer's tiles starved behind a debt for tiles that never moved](new-tiles-starve-behind-a-debt.md)
 - [The tasks of a C callback outlived its completion](openmp-c-callbacks-arguments.md)
-- [A lost peer's error waited 15 s behind GCC's OpenMP tasks](openmp-error-behind-ready-tasks.md)
 - [A readmission could leave an operation waiting for ever](paths-04-readmissions-that-hung.md)
 - [`on_room` spun at the limit on operations](public-11-on-room-spins.md)
 - [A rank could not reach its own host once the first card had gone](record-07-own-host.md)
@@ -734,6 +735,7 @@ names, so search the whole page too.
 - [A dropped `Pending` still hid three kinds of failure](programs-05-dropped-pending-hides-failures.md)
 - [An outage of 20 s ended a job that followed the manual](sites-12-switch-outage-ends-job.md)
 - [An outage of 22 to 30 s could end ranks](sites-15-outage-near-the-deadline.md)
+- [A job stayed slower after its first recovery](slower-after-a-recovery.md)
 - [A request released its handle before the wait](solvers-05-request-frees-handle.md)
 - [A gap in the log was never mended, and was written into](standby-06-gaps-in-the-log.md)
 - [Three interfaces whose plain use could give a wrong answer](unsafe-defaults.md)

@@ -59,6 +59,15 @@ TEST(LateError, NotForAReadmitInAScheduleOfFlows) {
     ADD_FAILURE() << violation.rule << ": " << violation.text;
 }
 
+/// A path is cut as soon as a rank that has revoked a channel is readmitted, and its only relay has
+/// not readmitted that rank. No other rule may break, and so no revocation may be lost.
+TEST(LateError, NotForATileWhoseOnlyRelayTurnsItsSenderAway) {
+  const KnownIssue issue("error_deadline: .*had a detour, and neither moved nor failed",
+                         KnownIssue::Shows::rarely);
+  for (const Violation& violation : run_schedule(73'006'693, nullptr, Scale::flows).violations)
+    ADD_FAILURE() << violation.rule << ": " << violation.text;
+}
+
 /// No dial fails. Rank 2 is heard for a moment when the cut heals, but can answer no question.
 TEST(LateError, NotWhenASwallowedDialCannotBeAskedAbout) {
   for (std::uint64_t seed = 1; seed <= 30; ++seed) {

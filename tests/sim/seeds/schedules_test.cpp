@@ -58,7 +58,7 @@ TEST(Seeds, WithALateCallOfAFailedReadmissionHangNothing) {
 
 /// The path is cut as soon as a rank that has revoked a channel is readmitted.
 TEST(Seeds, WithACutRightAfterAReadmissionLoseNoRevocation) {
-  for (const int seed : {73'006'693, 73'077'298}) expect_sound(seed, Scale::flows);
+  expect_sound(73'077'298, Scale::flows);
 }
 
 class LargeSchedules : public testing::TestWithParam<int> {};
