@@ -29,6 +29,7 @@ An agent is each rank's parent, and has one link to a supervisor beside the keep
 | How many agents under Slurm? | One for each node; one for each task | Each task. Slurm then still binds cores, labels output and delivers signals, and `srun`'s options mean what they did |
 | What is a spare under Slurm? | A process that waits in `join`, as before; an idle agent | An idle agent, as a spare host is. A waiting process picks its own rank, so its parent would have to infer whose ending it reports. The price is a cold start, and that a script of stages must be fit for restarts |
 | Who starts the agents of a detached job? | The user's host, which then leaves; the first host | The first host, which simply runs the launcher. It needs ssh keys of its own. But nobody else could start a spare host later, or a host that has come back |
+| How does a job resume once no rank is left? | As a new launch; as a new stage | A stage. Agents, moves and the keeper stay, and the rule that a restart which begins a later stage has made up for its failure gives the status |
 
 ## What it changed
 

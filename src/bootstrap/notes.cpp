@@ -16,6 +16,8 @@
 namespace landfall::bootstrap {
 namespace {
 
+constexpr int digit_base = 32;
+
 // A note may be left while memory is short or the process exits, so nothing here allocates or has
 // a destructor.
 std::atomic<const char*> path = nullptr;
@@ -24,10 +26,16 @@ std::atomic<unsigned> own_sum = 0;
 std::atomic<pid_t> own_process = 0;
 std::atomic<std::int64_t> own_timeout_ms = 0;
 
-unsigned one_digit(unsigned sum) {
+unsigned without_the_hidden(unsigned sum) {
   const Notes notes{sum};
   if (notes.has(Note::aborted)) return sum & ~static_cast<unsigned>(Note::succeeded);
   return notes.has(Note::succeeded) ? sum & ~static_cast<unsigned>(Note::lost_a_peer) : sum;
+}
+
+char one_digit(unsigned sum) {
+  char digit = 0;
+  std::to_chars(&digit, &digit + 1, without_the_hidden(sum), digit_base);
+  return digit;
 }
 
 void write_notes() {
@@ -50,7 +58,7 @@ void write_notes() {
 Notes Notes::parse(std::string_view text) {
   Notes notes;
   if (text.empty()) return notes;
-  std::from_chars(text.begin(), text.begin() + 1, notes.sum);
+  std::from_chars(text.begin(), text.begin() + 1, notes.sum, digit_base);
   const std::vector<std::string_view> lines = split(text.substr(1), '\n');
   std::from_chars(lines[0].begin(), lines[0].end(), notes.life, 16);
   if (lines.size() < 3) return notes;

@@ -11,13 +11,14 @@ namespace landfall::bootstrap {
 /// A launcher sets it to the file's path.
 inline constexpr const char* notes_variable = "LANDFALL_NOTES";
 
-/// The file has one digit, the sum of these, and then the process's life in hexadecimal. Its
-/// second line is the process id, and its third the `peer_timeout` in milliseconds.
+/// The file has one digit in base 32, the sum of these, and then the process's life in hexadecimal.
+/// Its second line is the process id, and its third the `peer_timeout` in milliseconds.
 enum class Note : std::uint8_t {
   joined = 1,       ///< A job of several ranks.
   lost_a_peer = 2,  ///< An operation has failed because of another rank.
   aborted = 4,
-  succeeded = 8,  ///< It is exiting with 0. That hides `lost_a_peer`, and `aborted` hides it.
+  succeeded = 8,        ///< It is exiting with 0. That hides `lost_a_peer`, and `aborted` hides it.
+  keeps_a_folder = 16,  ///< A new run could resume from its checkpoints.
 };
 
 struct Notes {

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <mutex>
 
+#include "bootstrap/notes.hpp"
 #include "checkpoint/own_node.hpp"
 #include "checkpoint/protocol.hpp"
 #include "landfall/block_on.hpp"
@@ -122,6 +123,7 @@ Checkpoints::Checkpoints(const Channel& node, const CheckpointOptions& options)
                     "commits: keep the first, or run the further work as another stage");
   }
   if (options.folder.empty() || options.folder_every.count() > 0) hand_over_at_exit();
+  if (!options.folder.empty()) bootstrap::leave_note(bootstrap::Note::keeps_a_folder);
 }
 
 Checkpoints::Checkpoints(Checkpoints&& other) noexcept = default;

@@ -10,6 +10,7 @@
 #include "bootstrap/environment.hpp"
 #include "bootstrap/moves.hpp"
 #include "bootstrap/notes.hpp"
+#include "launch/ranks.hpp"
 #include "launch/receipt.hpp"
 
 namespace landfall::launch {
@@ -71,6 +72,7 @@ Environment HostRanks::variables_of(Rank rank, const Child& child) const {
   variables["LANDFALL_RANK"] = std::to_string(rank);
   variables[bootstrap::notes_variable] = file_of(rank, "notes");
   if (child.number > 1) variables["LANDFALL_RESTARTED"] = "1";
+  if (child.resumes > 0) variables["LANDFALL_STAGE"] = stage_of_resume(child.resumes);
   if (setup_.is_task) return variables;
   variables["LANDFALL_JOB_ID"] = setup_.id_of_ranks();
   variables["LANDFALL_LAUNCH"] = fmt::format("{:016x}", setup_.launch);
@@ -85,6 +87,7 @@ void HostRanks::start(const Message& order) {
   if (children_.contains(order.rank)) kill(order.rank);
   Child& child = children_[order.rank];
   child.number = order.process;
+  child.resumes = order.stream;
   if (refusal_ != 0) return report_end(order.rank, {128 + refusal_, refusal_});
   for (Stream& stream : child.streams) stream.room = static_cast<std::int64_t>(order.number);
   try {

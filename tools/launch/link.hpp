@@ -27,7 +27,7 @@ struct Message {
     refusal,  ///< The text says why. The agent ends, with its ranks.
 
     // To an agent.
-    start,        ///< `process` counts the rank's processes from 1. `number` is its window.
+    start,        ///< `process` counts from 1, `stream` the resumes. `number` is its window.
     kill,         ///< That process.
     signal,       ///< `number` goes to all of the agent's ranks.
     move,         ///< The text is a line for `bootstrap::Moves`.

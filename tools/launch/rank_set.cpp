@@ -51,6 +51,10 @@ void RankSet::restart(Rank rank) {
                   .pid_variable = slot.spec.pid_variable});
 }
 
+void RankSet::resume(unsigned count) {
+  for (Slot& slot : slots_) slot.spec.environment["LANDFALL_STAGE"] = stage_of_resume(count);
+}
+
 Process& RankSet::set_aside(Rank rank) {
   Process& present = process(rank);
   set_aside_.push_back(std::move(slots_[rank].process));

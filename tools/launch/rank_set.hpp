@@ -35,6 +35,7 @@ class RankSet final : public Ranks {
 
   void start(Rank rank, RankSpec spec);
   void restart(Rank rank) override;
+  void resume(unsigned count) override;
   Process& set_aside(Rank rank);
   /// Throws for a rank that was never started.
   [[nodiscard]] Process& process(Rank rank) const;

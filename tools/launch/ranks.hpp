@@ -8,6 +8,9 @@
 
 namespace landfall::launch {
 
+/// A job that has lost all its ranks goes on as a new stage, since a name is used once.
+inline std::string stage_of_resume(unsigned count) { return "resumed-" + std::to_string(count); }
+
 /// What a supervisor needs of a job's processes. Their parent is this process or an agent, which
 /// only reports and obeys. An end raises SIGCHLD here.
 class Ranks {
@@ -18,6 +21,8 @@ class Ranks {
 
   /// Starts the rank's next process, in place of any present one. Throws if that fails at once.
   virtual void restart(Rank rank) = 0;
+  /// Processes that start from now on get `stage_of_resume(count)`.
+  virtual void resume(unsigned count) = 0;
   /// Of the present process, once it has ended.
   virtual std::optional<Ending> ending_of(Rank rank) = 0;
   /// If a signal keeps the present process stopped: its `peer_timeout`, or 0 if that is not known.

@@ -59,7 +59,7 @@ void RemoteRanks::restart(Rank rank) {
   state = {state.berth, state.process + 1};
   host.running.insert(rank);
   excuse(rank);
-  agents_.send(place, {Kind::start, rank, state.process, 0, window_for(size())});
+  agents_.send(place, {Kind::start, rank, state.process, resumes_, window_for(size())});
 }
 
 std::optional<Ending> RemoteRanks::ending_of(Rank rank) {

@@ -35,6 +35,7 @@ class RemoteRanks final : public Ranks {
 
   [[nodiscard]] Rank size() const override { return static_cast<Rank>(ranks_.size()); }
   void restart(Rank rank) override;
+  void resume(unsigned count) override { resumes_ = count; }
   std::optional<Ending> ending_of(Rank rank) override;
   std::optional<std::chrono::milliseconds> stop_of(Rank rank) override;
   void kill(Rank rank) override;
@@ -81,6 +82,7 @@ class RemoteRanks final : public Ranks {
   std::deque<Berth> spares_;
   std::vector<Host> hosts_;
   std::string moves_;
+  unsigned resumes_ = 0;
   std::map<std::pair<std::uint64_t, std::uint64_t>, Flush> flushes_;  ///< By stage and view.
   Agents agents_;
   /// Each stream has its own, so that errors appear while nobody reads the output.

@@ -44,6 +44,8 @@ std::vector<int> signals_for(const Supervision& supervision) {
   return numbers;
 }
 
+bool keeps_a_folder(const Ending& end) { return end.notes.has(bootstrap::Note::keeps_a_folder); }
+
 class Supervisor {
  public:
   Supervisor(Ranks& ranks, const Supervision& supervision)
@@ -162,11 +164,25 @@ class Supervisor {
     return {stages.size(), stages.back().checkpoint().value().number};
   }
 
+  /// Ranks that all die together are not seen so, and the first must leave a restart for the
+  /// resume.
+  bool waits_for_more_ends(const std::vector<Ending>& ended) {
+    const auto failures = std::ranges::count_if(
+        ended, [](const Ending& end) { return !end.exit.ok() && keeps_a_folder(end); });
+    if (!is_recovering() || restarts_.left() == 0 || failures < restarts_.left()) {
+      waits_since_.reset();
+      return false;
+    }
+    if (!waits_since_) waits_since_ = Clock::now();
+    return ended.size() < live_.size() && Clock::now() - *waits_since_ < time_to_end_together;
+  }
+
   void collect_exits() {
     std::vector<Ending> ended;
     for (const Rank rank : live_) {
       if (const auto end = ranks_.ending_of(rank)) ended.push_back(*end);
     }
+    if (waits_for_more_ends(ended)) return;
     // Of ranks found dead together, one that a signal ended is the likelier cause.
     std::stable_partition(ended.begin(), ended.end(),
                           [](const Ending& end) { return end.exit.signal != 0; });
@@ -182,6 +198,7 @@ class Supervisor {
       if (phase_ == Phase::running) add_the_retired(ended);
       for (Ending& end : ended) end.locate_in(history());
       enter_in_log(ended);
+      if (can_resume(ended)) return resume(ended);
     }
     for (const Ending& end : ended) handle_exit(end);
     if (log_ == nullptr || log_->job() == nullptr || phase_ != Phase::running) return;
@@ -311,6 +328,42 @@ class Supervisor {
     std::ranges::copy(finished, std::back_inserter(unentered_));
     if (recovery_.is_on() || Clock::now() - unentered_since_ >= time_to_end_together)
       log_->finish(std::exchange(unentered_, {}));
+  }
+
+  /// Whether no rank is left that a restart could join, but a checkpoint folder is. Each end must
+  /// have been seen, since a new run's saves would shut out ranks that work on behind a cut.
+  [[nodiscard]] bool can_resume(const std::vector<Ending>& ended) const {
+    // A script that has begun other stages would have to know which to run again.
+    if (ended.empty() || !is_recovering() || restarts_.left() == 0 ||
+        history().jobs().size() != 1 + resumes_ || live_.size() + left_out_.size() < ranks_.size())
+      return false;
+    const membership::Job& job = *log_->job();
+    const auto is_final = [&](const Ending& end) {
+      return end.exit.ok() || is_beyond_remedy(end, history());
+    };
+    const auto may_run = [&](const wire::Member& member) {
+      return !member.is_vacancy() && job.holds(member);
+    };
+    return job.view().number > 0 && !job.is_done() && std::ranges::any_of(ended, keeps_a_folder) &&
+           std::ranges::none_of(ended, is_final) &&
+           std::ranges::none_of(job.view().places, may_run) &&
+           std::ranges::count(job.unwitnessed(), job.view().number, &membership::Ousted::view) ==
+               0 &&
+           std::ranges::all_of(live_, [this](Rank rank) { return ranks_.can_restart(rank); });
+  }
+
+  /// It also takes the place of restarts that are on their way into the old job.
+  void resume(std::vector<Ending>& ended) {
+    restarts_.spend();
+    say(fmt::format(
+        "{}, and no rank is left; resuming from the checkpoint folder ({} restarts left)",
+        ended.front().describe(), restarts_.left()));
+    for (Ending& end : ended) end.remedy = Remedy::restarted;
+    std::ranges::copy(ended, std::back_inserter(endings_));
+    log_->retire(std::vector(live_.begin(), live_.end()), membership::Entry::unknown);
+    stopped_for_.clear();
+    ranks_.resume(++resumes_);
+    for (const Rank rank : live_) ranks_.restart(rank);
   }
 
   /// False if the new process cannot start.
@@ -463,6 +516,8 @@ class Supervisor {
   Recovery recovery_;
   Demands demands_;
   RestartBudget restarts_;
+  unsigned resumes_ = 0;
+  std::optional<Clock::time_point> waits_since_;
   std::set<Rank> live_;
   std::set<Rank> left_out_;
   std::vector<Rank> unentered_;  ///< They have exited with 0, and the log does not say so yet.
