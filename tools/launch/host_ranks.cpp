@@ -28,19 +28,26 @@ constexpr std::chrono::seconds mending_period{1};
 
 HostRanks::HostRanks(const AgentSetup& setup, Link& link, const Poller& poller)
     : setup_(setup), link_(link), poller_(poller) {
-  write_files(/*only_missing=*/false);
+  write_files();
 }
 
 /// A cleaner of TMPDIR may take them, or their folder.
-void HostRanks::write_files(bool only_missing) {
+void HostRanks::write_files() {
   bootstrap::PrivateFolder folder(guardian_.scratch());
   if (setup_.is_task) return;
   folder.claim();
   for (const auto& [name, text] : {std::pair<const char*, const std::string*>{"moves", &moves_},
                                    {"secret", &setup_.secret},
                                    {"hosts", &setup_.hosts}}) {
-    if (!only_missing || !folder.has(name)) folder.write(name, *text, bootstrap::Flush::no);
+    if (are_files_old_ || !folder.has(name)) folder.write(name, *text, bootstrap::Flush::no);
   }
+  are_files_old_ = false;
+}
+
+void HostRanks::mend_files() try {
+  next_mending_ = Clock::now() + mending_period;
+  write_files();
+} catch (const Exception&) {  // NOLINT(bugprone-empty-catch): the disk may have room next time.
 }
 
 fs::path HostRanks::file_of(Rank rank, const char* ending) const {
@@ -52,7 +59,8 @@ void HostRanks::obey(const Message& order) {
   if (order.kind == Kind::signal) return signal(static_cast<int>(order.number));
   if (order.kind == Kind::move) {
     moves_ += order.text;
-    return write_files(/*only_missing=*/false);
+    are_files_old_ = true;
+    return mend_files();
   }
   if (order.kind == Kind::flush) {
     for (auto& [rank, child] : children_) send_output(rank, child, /*takes_all=*/true);
@@ -180,12 +188,7 @@ void HostRanks::look_after() {
     if (std::exchange(child.told_stop, word) != word)
       link_.send({Kind::stopped, rank, child.number, 0, word});
   }
-  if (Clock::now() < next_mending_) return;
-  next_mending_ = Clock::now() + mending_period;
-  try {
-    write_files(/*only_missing=*/true);
-  } catch (const Exception&) {  // NOLINT(bugprone-empty-catch): the next look tries again.
-  }
+  if (Clock::now() >= next_mending_) mend_files();
 }
 
 void HostRanks::signal(int signal_number) const {

@@ -52,7 +52,8 @@ class HostRanks {
   void send_output(Rank rank, Child& child, bool takes_all);
   void kill(Rank rank);
   void report_end(Rank rank, const Exit& exit);
-  void write_files(bool only_missing);
+  void write_files();
+  void mend_files();
   [[nodiscard]] std::filesystem::path file_of(Rank rank, const char* ending) const;
 
   const AgentSetup& setup_;
@@ -60,6 +61,7 @@ class HostRanks {
   const Poller& poller_;
   Guardian guardian_{{}};
   std::string moves_;
+  bool are_files_old_ = false;
   Clock::time_point next_mending_{};
   int refusal_ = 0;
   std::map<Rank, Child> children_;
