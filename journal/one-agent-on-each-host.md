@@ -41,6 +41,13 @@ On four hosts with a real sshd, in the fault scripts, once each:
 | The same during an outage of 16 s | The host's ranks fail after up to 150 s | No rank fails |
 | A host reboots, and the user starts its agent again | Not possible | It has its rank back |
 
+With all hosts as loopback addresses on four cores, a stand-in for ssh and the default tree, once each: 512 agents had
+started their ranks after 3.3 s, and 2,048 after 12.4 s. The idle launcher then took 2% and 6% of a core, and 10 and
+16 MB. Nothing was measured on real hosts.
+
+`tools/launch` did not shrink: it has about 6,800 lines, against 6,533 in 0.5. It gained starting by hand, detaching and
+resuming, and the recipe lost 150 lines.
+
 ## Wrong guesses
 
 - A rank could simply lead its own session. But `setsid ./solver` then forks and exits with 0, and the job would

@@ -606,7 +606,7 @@ names, so search the whole page too.
 - [Padded trials passed a link that dropped the largest packets](record-10-large-mtu.md)
 - [Ranks with few sockets took no detour](record-R26-few-sockets.md)
 - [Refuted: a recorded connection could be played again](record-R51-replayed-handshakes.md)
-- [A connection that dies in an outage fails late (open)](sites-16-connection-dies-in-outage.md)
+- [A connection that dies in an outage fails late](sites-16-connection-dies-in-outage.md)
 - [`landfall_close` from another language lost sends in silence](status-close-from-another-language-was-silent.md)
 - [A slow page of one block stalled all relays](store-12-slow-page-stalls-relays.md)
 - [Two short cuts, 1.2 s apart, lose the sender of a tile](two-cuts-a-second-apart-lose-a-tile.md)
@@ -700,6 +700,7 @@ names, so search the whole page too.
 - [`HeavyWakeUps` did not end in 560 s](record-R61-a-million-ping-pongs.md)
 - [`no_stall` let a tile wait for almost 20 s, and skipped the services](record-R68-a-stall-across-a-faults-end.md)
 - [A full early budget went unnoticed while a transfer waited for its handle](runtimes-06-swap-in-place.md)
+- [A send passed an earlier one just after shards were merged](shards-01-send-passed-a-stray.md)
 - [A cancel of a post that had failed shifted later messages](solvers-01-cancel-after-a-refusal.md)
 - [A drain succeeded over a `SendNode`'s failed send](solvers-08-drain-and-send-node.md)
 - [Nothing reported a `SendNode`'s send that was cancelled with an earlier one](solvers-09-graphs-cancelled-send.md)

@@ -15,3 +15,5 @@ speaks only of the main thread, and another thread was storing the results.
 arrays/stopped_child_of_a_restart_holds_the_nodes.sh and sweeps/wrapped_stop_holds_the_nodes.sh show it.
 
 **Test.** tests/faults/sweeps/working_thread_is_killed.sh.
+
+**Later.** [The agents](../one-agent-on-each-host.md) have replaced the files from which the recipe inferred this.

@@ -13,3 +13,5 @@ never left its mark. upgrades/slurm_folder_restored_in_place.sh is expected to f
 **Test.** upgrades/slurm_restored_folder_fails_job.sh.
 
 **Cost.** None.
+
+**Later.** [The agents](../one-agent-on-each-host.md) have replaced the files from which the recipe inferred this.
