@@ -56,7 +56,7 @@ bool ShardLoop::sit_down() {
     if (!seat_.compare_exchange_strong(seat, gives_way ? Seat::recalled : Seat::in_turn)) {
       if (seat == Seat::ended) return false;
     } else if (gives_way) {
-      group_.node_.wake();
+      group_.call_node();
     } else {
       return true;
     }
@@ -66,7 +66,7 @@ bool ShardLoop::sit_down() {
 void ShardLoop::get_up() {
   Seat seat = Seat::in_turn;
   if (seat_.compare_exchange_strong(seat, Seat::free)) {
-    if (group_.shards_.is_node_wanted()) group_.node_.wake();
+    if (group_.shards_.is_node_wanted()) group_.call_node();
     return;
   }
   seat_ = Seat::recalled;

@@ -63,6 +63,8 @@ class ShardLoops {
   std::vector<std::pair<protocol::ShardIndex, protocol::Operation*>> await_turns();
 
   // For the shards.
+  /// Unlike its mailbox, its poller remembers a call that comes just before it sleeps.
+  void call_node() { node_.network.poller(protocol::control_loop).wake(); }
   void finish_turn();
   /// From the copy in which it was displaced.
   void note_return(protocol::ShardIndex shard, protocol::Operation& held);
