@@ -4,6 +4,7 @@
 #include "tests/sim/choices.hpp"
 #include "tests/sim/scenario/ending.hpp"
 #include "tests/sim/world/caller.hpp"
+#include "tests/sim/world/process.hpp"
 
 namespace landfall::sim {
 namespace {

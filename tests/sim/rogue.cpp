@@ -4,6 +4,7 @@
 #include "tests/sim/scenario/application.hpp"
 #include "tests/sim/world/answerer.hpp"
 #include "tests/sim/world/caller.hpp"
+#include "tests/sim/world/process.hpp"
 
 namespace landfall::sim {
 namespace {

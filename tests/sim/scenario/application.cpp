@@ -1,5 +1,7 @@
 #include "tests/sim/scenario/application.hpp"
 
+#include "tests/sim/world/process.hpp"
+
 namespace landfall::sim {
 namespace {
 
@@ -23,28 +25,32 @@ Application::Application(Stage& stage, Life& life, Station& station, const proto
       world_(stage.world),
       life_(life),
       habits_(habits),
-      process_(stage.network, station, config, roster) {
+      process_(std::make_unique<Process>(stage.network, station, config, roster)) {
   life_.eager_bytes = config.eager_bytes;
-  process_.after_each_turn = [this] {
+  process_->after_each_turn = [this] {
     if (life_.crashed) return;
     // It visits every peer, so a large job checks only some turns.
-    if (++turns_ % (1 + stage_.history.size / 16) == 0 || process_.has_ended()) check_limits();
-    if (!process_.has_ended()) return;
+    if (++turns_ % (1 + stage_.history.size / 16) == 0 || process_->has_ended()) check_limits();
+    if (!process_->has_ended()) return;
     life_.closed = stage_.moment();
     world_.trace("{} has closed", life_.name());
   };
   // However long it stays away, the pair has 2.5 s to get a new connection.
-  process_.on_stalled_writer = [this](Rank peer, Duration stall) {
+  process_->on_stalled_writer = [this](Rank peer, Duration stall) {
     stage_.history.faults.push_back({.kind = Fault::Kind::stalled_writer,
                                      .start = world_.now(),
                                      .end = world_.now() + std::min<Duration>(stall, 2500ms),
                                      .from = life_.rank,
                                      .to = peer});
   };
-  process_.post([this](Engine& engine) {
+  process_->post([this](Engine& engine) {
     engine.sessions().set_handler([this](const PeerEvent& event) { handle_event(event); });
   });
 }
+
+Application::~Application() = default;
+
+Station& Application::station() { return process_->station(); }
 
 Record& Application::add_record(Record plan) {
   plan.number = stage_.history.records.size();
@@ -60,7 +66,7 @@ void Application::post(Record plan, std::int32_t priority) {
   if (life_.crashed) return;
   Operation& operation = make_operation(add_record(std::move(plan)));
   operation.priority = priority;
-  process_.post(operation);
+  process_->post(operation);
 }
 
 Operation& Application::make_operation(Record& record) {
@@ -153,8 +159,8 @@ void Application::handle_message(Operation& message, const Record& subscription)
   hold([this, &message, &held = unreleased_[subscription.number]] {
     --held.first;
     held.second -= message.size;
-    process_.post([&message](Engine& engine) { engine.standing().release(message); },
-                  message.peer());
+    process_->post([&message](Engine& engine) { engine.standing().release(message); },
+                   message.peer());
   });
 }
 
@@ -164,7 +170,7 @@ void Application::decide_offer(std::uint64_t offer_id, const protocol::Envelope&
   if (life_.crashed || send == nullptr || send->bytes != envelope.size || world_.random.one_in(4)) {
     if (send != nullptr) send->rejected = stage_.moment();
     world_.trace("{} rejects op {}", life_.name(), send != nullptr ? send->number : 0);
-    return process_.post([offer_id](Engine& engine) { engine.standing().reject(offer_id); });
+    return process_->post([offer_id](Engine& engine) { engine.standing().reject(offer_id); });
   }
   const protocol::Key& key = envelope.key;
   Operation& receive = make_operation(
@@ -175,7 +181,7 @@ void Application::decide_offer(std::uint64_t offer_id, const protocol::Envelope&
                   .bytes = world_.random.one_in(10) ? envelope.size / 2 : envelope.size,
                   .offered = offered,
                   .message = send}));
-  process_.post(
+  process_->post(
       [offer_id, &receive](Engine& engine) { engine.standing().accept(offer_id, receive); },
       key.peer);
 }
@@ -183,7 +189,7 @@ void Application::decide_offer(std::uint64_t offer_id, const protocol::Envelope&
 void Application::hold(Function<void()> release) {
   held_[++holds_] = std::move(release);
   world_.after(world_.random.spread(1us, habits_.longest_hold), [this, number = holds_] {
-    process_.when_awake([this, number] {
+    process_->when_awake([this, number] {
       if (auto entry = held_.extract(number)) entry.mapped()();
     });
   });
@@ -221,26 +227,26 @@ void Application::cancel_something() {
   const Posted chosen = world_.random.one_in(2) ? pending.back() : world_.random.pick_from(pending);
   chosen.record->cancelled = std::min(chosen.record->cancelled, stage_.moment());
   world_.trace("{} cancels op {}", life_.name(), chosen.record->number);
-  process_.post([id = chosen.id](Engine& engine) { engine.cancel(id); });
+  process_->post([id = chosen.id](Engine& engine) { engine.cancel(id); });
 }
 
 void Application::revoke(ChannelId channel) {
   if (life_.crashed) return;
   world_.trace("{} revokes channel {}", life_.name(), channel);
   stage_.history.revocations.push_back({&life_, channel, stage_.moment()});
-  process_.post([channel, rank = life_.rank](Engine& engine) {
+  process_->post([channel, rank = life_.rank](Engine& engine) {
     engine.revocations().revoke(channel, rank, "why");
   });
 }
 
 void Application::drop_handler() {
   life_.has_handler = false;
-  process_.post([](Engine& engine) { engine.sessions().set_handler({}); });
+  process_->post([](Engine& engine) { engine.sessions().set_handler({}); });
 }
 
 void Application::watch(const Sources& peers) {
   life_.watches = true;
-  process_.post([peers](Engine& engine) { engine.watch(peers); });
+  process_->post([peers](Engine& engine) { engine.watch(peers); });
 }
 
 void Application::close() {
@@ -249,34 +255,34 @@ void Application::close() {
     world_.trace("{} closes", life_.name());
     life_.closing = stage_.moment();
   }
-  process_.post([](Engine& engine) { engine.sessions().begin_closing(); });
+  process_->post([](Engine& engine) { engine.sessions().begin_closing(); });
 }
 
 void Application::crash(Station::State state) {
   if (life_.crashed || life_.closed) return;
   world_.trace("{} {}", life_.name(), state == Station::State::dark ? "loses power" : "is killed");
   life_.crashed = stage_.moment();
-  stage_.network.end(process_.station(), state);
-  process_.set_paused(false);
+  stage_.network.end(process_->station(), state);
+  process_->set_paused(false);
   close();
 }
 
 /// Early arrivals are added up here, since the budget's own count is what is being checked.
 void Application::check_limits() {
-  const protocol::Config& config = process_.engine().config();
+  const protocol::Config& config = process_->engine().config();
   std::uint64_t early_bytes = 0;
-  for (const protocol::Peer& peer : process_.engine().peers()) {
+  for (const protocol::Peer& peer : process_->engine().peers()) {
     for (const protocol::Arrival& arrival : peer.in.arrivals) {
       early_bytes += sizeof arrival + (arrival.payload ? arrival.envelope.size : 0);
     }
   }
-  const std::uint64_t charged_bytes = process_.engine().inbox().budget().used_bytes();
+  const std::uint64_t charged_bytes = process_->engine().inbox().budget().used_bytes();
   if (early_bytes > charged_bytes || charged_bytes > config.early_budget_bytes) {
     stage_.verdict.add("memory_budget", "{} holds {} B early, and counts {} B of {}", life_.name(),
                        early_bytes, charged_bytes, config.early_budget_bytes);
   }
-  if (process_.peak_sockets() > config.max_sockets) {
-    stage_.verdict.add("socket_limit", "{} had {} sockets", life_.name(), process_.peak_sockets());
+  if (process_->peak_sockets() > config.max_sockets) {
+    stage_.verdict.add("socket_limit", "{} had {} sockets", life_.name(), process_->peak_sockets());
   }
 }
 

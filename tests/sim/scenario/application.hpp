@@ -1,11 +1,18 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <memory>
 
 #include "tests/sim/scenario/stage.hpp"
-#include "tests/sim/world/process.hpp"
+
+namespace landfall::protocol {
+struct Envelope;
+}
 
 namespace landfall::sim {
+
+class Process;
 
 /// How an application answers what it did not ask for.
 struct Habits {
@@ -18,6 +25,7 @@ class Application {
  public:
   Application(Stage& stage, Life& life, Station& station, const protocol::Config& config,
               std::span<const wire::Member> roster, Habits habits);
+  ~Application();
 
   /// Posts the operation that `plan` describes, unless the process has crashed.
   void post(Record plan, std::int32_t priority = 0);
@@ -38,7 +46,9 @@ class Application {
   [[nodiscard]] std::uint64_t id_of_post(std::size_t back) const {
     return back < posted_.size() ? posted_[posted_.size() - 1 - back].id : 0;
   }
-  Process& process() { return process_; }
+  /// Its header is left to the few that need it, since that brings in all of the engine.
+  Process& process() { return *process_; }
+  Station& station();
 
  private:
   struct Posted {
@@ -62,7 +72,7 @@ class Application {
   World& world_;
   Life& life_;
   Habits habits_;
-  Process process_;
+  const std::unique_ptr<Process> process_;
   std::deque<Posted> posted_;
   std::map<std::uint64_t, Function<void()>> held_;
   std::uint64_t holds_ = 0;

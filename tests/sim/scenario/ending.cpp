@@ -6,6 +6,7 @@
 
 #include "tests/sim/checkers/checkers.hpp"
 #include "tests/sim/scenario/idleness.hpp"
+#include "tests/sim/world/process.hpp"
 
 namespace landfall::sim {
 namespace {

@@ -1,5 +1,6 @@
 #include "tests/sim/checkers/checkers.hpp"
 #include "tests/sim/scenario/schedule.hpp"
+#include "tests/sim/world/process.hpp"
 
 namespace landfall::sim {
 namespace {

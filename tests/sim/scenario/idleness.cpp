@@ -45,20 +45,20 @@ Verdict measure(Cluster& cluster) {
   std::vector<Usage> usages;
   for (Application& application : cluster.applications()) {
     if (application.life().crashed) continue;
-    const Station& station = application.process().station();
+    const Station& station = application.station();
     usages.push_back({&application, station.dials, station.open_sockets});
   }
   for (int i = 0; i < samples_in_a_window; ++i) {
     cluster.stage().world.run_for(window / samples_in_a_window);
     for (Usage& usage : usages) {
-      usage.sockets = std::min(usage.sockets, usage.application->process().station().open_sockets);
+      usage.sockets = std::min(usage.sockets, usage.application->station().open_sockets);
     }
   }
   Verdict verdict;
   const std::uint32_t idle_sockets = 4 * cluster.config().watched_each_way + 4;
   for (const auto& [application, dials_before, sockets] : usages) {
     const Life& life = application->life();
-    const std::uint64_t dials = application->process().station().dials - dials_before;
+    const std::uint64_t dials = application->station().dials - dials_before;
     const std::uint64_t idle_dials = allowed_dials(cluster, life);
     if (sockets <= idle_sockets && dials <= idle_dials) continue;
     verdict.add("settles", "{} holds {} sockets and dials {} times in {} s; idle is {} and {}",

@@ -3,6 +3,8 @@
 
 #include "tests/sim/scenario/schedule.hpp"
 
+#include "tests/sim/world/process.hpp"
+
 namespace landfall::sim {
 namespace {
 

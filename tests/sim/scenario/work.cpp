@@ -1,5 +1,7 @@
 #include "tests/sim/scenario/schedule.hpp"
 
+#include "tests/sim/world/process.hpp"
+
 namespace landfall::sim {
 namespace {
 

@@ -1,6 +1,7 @@
 // A cut or a pause that lasts fails every operation across it in time, whatever came before.
 
 #include "tests/sim/scripts/script.hpp"
+#include "tests/sim/world/process.hpp"
 
 namespace landfall::sim {
 namespace {

@@ -1,6 +1,7 @@
 // Blocks that go unasked: at once, or as a head that is pushed behind their announcement.
 
 #include "tests/sim/scripts/script.hpp"
+#include "tests/sim/world/process.hpp"
 
 namespace landfall::sim {
 namespace {

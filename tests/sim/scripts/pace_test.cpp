@@ -1,6 +1,7 @@
 // Healthy ranks that keep different paces: one runs only in short bursts, or has a shorter timeout.
 
 #include "tests/sim/scripts/script.hpp"
+#include "tests/sim/world/process.hpp"
 
 namespace landfall::sim {
 namespace {
@@ -127,7 +128,7 @@ TEST(Pace, ARankUnderAQuotaLosesOnlyTheStoppedPeerAndInTime) {
     const auto run_under_quota = [&](Duration duration) {
       for (const Time end = script.now() + duration - gap; script.now() <= end;) {
         script.pause(0, gap - 1ms);
-        script.process(0).process().station().cpu_time += gap / 2;
+        script.process(0).station().cpu_time += gap / 2;
         script.run_for(gap);
       }
     };

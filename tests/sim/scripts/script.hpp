@@ -104,7 +104,7 @@ class Script {
   void flip_a_bit(Rank from, Rank to) { cluster_.flip_a_bit(from, to); }
   void reset_connections(Rank rank) { cluster_.reset_connections(rank); }
   void use_up_descriptors(Rank rank) {
-    process(rank).process().station().socket_limit = station(rank).open_sockets;
+    process(rank).station().socket_limit = station(rank).open_sockets;
   }
   const History& history() { return cluster_.stage().history; }
   Network& network() { return cluster_.stage().network; }
@@ -116,7 +116,7 @@ class Script {
 
   // What can be seen.
   Application& process(Rank rank) { return cluster_.latest(rank); }
-  const Station& station(Rank rank) { return process(rank).process().station(); }
+  const Station& station(Rank rank) { return process(rank).station(); }
   /// How often the latest processes have dialled, in all.
   std::uint64_t dials();
   /// What the rank's latest process has been told about `peer`, in order.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "tests/sim/scripts/script.hpp"
+#include "tests/sim/world/process.hpp"
 
 namespace landfall::sim {
 namespace {

@@ -1,6 +1,7 @@
 // The verdict on a path: none on a healthy peer, and none late, where one trouble follows another.
 
 #include "tests/sim/scripts/script.hpp"
+#include "tests/sim/world/process.hpp"
 
 namespace landfall::sim {
 namespace {
