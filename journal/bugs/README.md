@@ -615,6 +615,7 @@ names, so search the whole page too.
 
 ## Threads, buffers and memory
 
+- [A shard's call could wait for the next tick](shard-calls-a-dozing-node.md)
 - [A correct program got reports under ThreadSanitizer](052-thread-sanitizer.md)
 - [Short pieces of another user's truncated file raised SIGBUS](055-another-users-file.md)
 - [Borrowing a core kept schedulers from ending, and slowed lockstep programs](059-borrowing-a-core.md)

@@ -115,7 +115,8 @@ void ShardLoop::abandon_turn() {
 }
 
 void ShardLoop::lend() {
-  const bool must_wake = group_.node_.engine.must_wake(index_);
+  // A receive that could wait when it was posted may have to fail after the node's turn.
+  const bool must_wake = group_.node_.engine.must_wake(index_) || group_.boxes_.has_any_for(index_);
   seat_ = Seat::free;
   seat_.notify_one();
   if (must_wake) mailbox_.wake();

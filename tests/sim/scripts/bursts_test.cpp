@@ -1,6 +1,7 @@
 // A backlog of records keeps its path busy, and goes to the movers only when one flow is too few.
 
 #include "tests/sim/scripts/script.hpp"
+#include "tests/sim/world/process.hpp"
 
 namespace landfall::sim {
 namespace {

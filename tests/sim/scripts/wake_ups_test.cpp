@@ -2,6 +2,7 @@
 // through.
 
 #include "tests/sim/scripts/script.hpp"
+#include "tests/sim/world/process.hpp"
 
 namespace landfall::sim {
 namespace {
