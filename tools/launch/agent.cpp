@@ -18,6 +18,7 @@
 #include "launch/host_ranks.hpp"
 #include "launch/remote_start.hpp"
 #include "launch/signal_queue.hpp"
+#include "launch/signal_witness.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -62,7 +63,9 @@ class Agent {
  public:
   /// `carrier` is null unless it leads to the supervisor.
   Agent(AgentSetup setup, std::shared_ptr<Carrier> carrier)
-      : setup_(std::move(setup)),
+      : signals_(signals_of_a_job(setup.is_task)),
+        witness_(setup.is_task ? std::make_unique<SignalWitness>() : nullptr),
+        setup_(std::move(setup)),
         hello_{.life = bootstrap::random_value<std::uint64_t>() | 1,
                .launch = setup_.launch,
                .hosts = setup_.hash_of_layout(),
@@ -182,8 +185,8 @@ class Agent {
   void handle_signal(int number) {
     // A hang-up of the launcher's ssh ends only that carrier.
     if (number == SIGCHLD || number == SIGTSTP || (number == SIGHUP && setup_.attempt > 0)) return;
-    if (!setup_.is_task) ranks_.signal(number);
-    if (number == SIGUSR1 || number == SIGUSR2) return;
+    if (!witness_ || !witness_->has_got(number)) ranks_.signal(number);
+    if (number != SIGHUP && number != SIGINT && number != SIGQUIT && number != SIGTERM) return;
     link_.send({Kind::leaving});
     ranks_.refuse_more(number);
     if (setup_.is_task) return;  // Slurm decides how long the rank has.
@@ -237,7 +240,8 @@ class Agent {
                                          reason, ranks_.is_empty() ? "" : " its ranks", problem_));
   }
 
-  SignalQueue signals_{{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2}};
+  SignalQueue signals_;
+  std::unique_ptr<SignalWitness> witness_;
   AgentSetup setup_;
   Hello hello_;
   Poller poller_;

@@ -36,9 +36,9 @@ class Ranks {
   [[nodiscard]] virtual bool are_remote() const { return false; }
   /// Whether the rank's host is well on the way to being lost.
   virtual bool is_silent(Rank) { return false; }
-  /// Whether a process that has not simply exited would fare better if it were started there again.
+  /// Whether the process would fare better if it were started there again.
   virtual bool is_host_well(const Ending&) { return true; }
-  /// False if the rank's agent is leaving, or has gone for good.
+  /// False if the rank's agent is leaving or has gone, and no other can come.
   virtual bool can_restart(Rank) { return true; }
   /// Has the rank's next process start on a spare host, and names that. Empty if none is left.
   virtual std::optional<std::string> move(Rank, bool /*is_host_lost*/) { return std::nullopt; }

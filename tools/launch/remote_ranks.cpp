@@ -53,6 +53,8 @@ void RemoteRanks::restart(Rank rank) {
   State& state = ranks_.at(rank);
   const Place place = state.berth.place;
   Host& host = hosts_[place];
+  if (host.is_leaving && agents_.is_present(place))
+    agents_.give_up(place, {no_connection}, "it has been told to end");
   if (host.running.empty()) host.label = fmt::format("[{}] ", rank);
   host.name = state.berth.slot.host;
   agents_.summon(place);
@@ -102,19 +104,20 @@ bool RemoteRanks::is_silent(Rank rank) {
   return 2 * agents_.silence_of(place) > std::chrono::seconds(agents_.setup().patience);
 }
 
-/// The keeper has retired a process that is stopped, or a new agent has come in place of a lost
-/// one.
+/// Its agent is not leaving, as for a reboot. Or the keeper has retired a process that is stopped,
+/// or a new agent has come in place of a lost one.
 bool RemoteRanks::is_host_well(const Ending& ending) {
   if (ending.cause == Ending::Cause::retired) return stop_of(ending.rank).has_value();
   const std::scoped_lock lock(agents_.mutex());
-  return ending.cause == Ending::Cause::host_lost &&
-         agents_.is_present(ranks_[ending.rank].berth.place);
+  const Place place = ranks_[ending.rank].berth.place;
+  if (ending.cause == Ending::Cause::exit) return !hosts_[place].is_leaving;
+  return ending.cause == Ending::Cause::host_lost && agents_.is_present(place);
 }
 
 bool RemoteRanks::can_restart(Rank rank) {
   const std::scoped_lock lock(agents_.mutex());
   const Place place = ranks_[rank].berth.place;
-  return !hosts_[place].is_leaving && agents_.is_usable(place);
+  return !(hosts_[place].is_leaving && agents_.setup().is_task) && agents_.is_usable(place);
 }
 
 std::optional<std::string> RemoteRanks::move(Rank rank, bool is_host_lost) {

@@ -39,6 +39,12 @@ std::vector<int> slurms_warnings() {
   return numbers;
 }
 
+std::vector<int> signals_of_a_job(bool is_under_slurm) {
+  std::vector<int> numbers = is_under_slurm ? slurms_warnings() : std::vector{SIGUSR1, SIGUSR2};
+  numbers.insert(numbers.end(), {SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP});
+  return numbers;
+}
+
 SignalQueue::SignalQueue(const std::vector<int>& signal_numbers) {
   static const int read_end = open_pipe();
   read_end_ = read_end;

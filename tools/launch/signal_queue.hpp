@@ -12,6 +12,8 @@ namespace landfall::launch {
 
 /// The signals, other than those that end a job, with which Slurm can be told to warn one.
 std::vector<int> slurms_warnings();
+/// Those that a supervisor or an agent catches.
+std::vector<int> signals_of_a_job(bool is_under_slurm);
 
 /// Catches signals, on whichever thread they land, for as long as it lives. One at a time.
 class SignalQueue {

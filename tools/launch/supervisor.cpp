@@ -37,19 +37,12 @@ constexpr auto stop_beyond_timeout = 2500ms;
 /// The ranks that fail after these most likely do so because of them.
 constexpr unsigned failures_named = 8;
 
-std::vector<int> signals_for(const Supervision& supervision) {
-  std::vector<int> numbers =
-      supervision.is_under_slurm ? slurms_warnings() : std::vector{SIGUSR1, SIGUSR2};
-  numbers.insert(numbers.end(), {SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP});
-  return numbers;
-}
-
 bool keeps_a_folder(const Ending& end) { return end.notes.has(bootstrap::Note::keeps_a_folder); }
 
 class Supervisor {
  public:
   Supervisor(Ranks& ranks, const Supervision& supervision)
-      : signals_(signals_for(supervision)),
+      : signals_(signals_of_a_job(supervision.is_under_slurm)),
         is_under_slurm_(supervision.is_under_slurm),
         ranks_(ranks),
         start_(supervision.start),
@@ -423,7 +416,7 @@ class Supervisor {
     if (job == nullptr) return restart(end) ? Remedy::restarted : Remedy::none;
     if (is_over) return go_on_without(end) ? Remedy::left_out : Remedy::none;
     // A restart on a host that is lost would only fail again, so it is the last resort.
-    const bool is_host_lost = end.cause != Cause::exit && !ranks_.is_host_well(end);
+    const bool is_host_lost = !ranks_.is_host_well(end);
     if ((!is_host_lost && restart(end)) || move(end, is_host_lost)) return Remedy::restarted;
     if (go_on_without(end)) return Remedy::left_out;
     return is_host_lost && restart(end) ? Remedy::restarted : Remedy::none;

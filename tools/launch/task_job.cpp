@@ -101,7 +101,7 @@ bool is_a_supervised_task() {
 }
 
 int run_as_task(const Command& command) {
-  // They reach the rank by themselves. The guardian inherits none of this, and sees to itself.
+  // Until the agent catches them, there is no rank to warn.
   for (const int number : slurms_warnings()) std::signal(number, SIG_IGN);
   bootstrap::PrivateFolder folder(variable(folder_variable));
   folder.claim();
