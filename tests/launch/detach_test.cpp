@@ -48,6 +48,13 @@ TEST_P(Detach, LeavesAJobThatAbortEndsAndWhoseFolderNoOtherGets) {
   expect_nothing_left();
 }
 
+TEST_P(Detach, DoesNotTakeALaterJobInItsFolderForItsOwn) {
+  const char* script = R"("$@" && mkdir -m 700 copy && cp run/detached.json copy &&
+      $landfall attach run && rm -r run && "$@" && $landfall attach run && $landfall attach copy)";
+  EXPECT_EQ(run_script(script, R"("$0")"), 255) << errors();
+  EXPECT_THAT(errors(), HasSubstr("now belongs to another job"));
+}
+
 /// As when its host has been restarted.
 TEST_P(Detach, SaysSoIfTheJobHasVanished) {
   const char* script = R"("$@" || exit 9

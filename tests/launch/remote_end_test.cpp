@@ -92,6 +92,19 @@ TEST_F(RemoteEnd, LeavesTheCommandTimeForWorkOfItsOwnAndHeedsItsCode) {
   EXPECT_THAT(output(), ElementsAre("[0] fetched"));
 }
 
+/// The stand-in's input stops until the agent has turned to TCP, which brings the rank's line.
+TEST_F(RemoteEnd, LeavesTheCommandTimeForItsWorkAfterALullToo) {
+  std::ofstream(file("remote")) << R"({ sed -u 2q; until [ -s "$WORK/out" ]; do sleep 0.1; done; } |
+      sh -c "$2"; sleep 11; touch "$WORK/fetched")";
+  EXPECT_EQ(run(on_hosts({"-n", "1", "--", "echo", "hello"}), isolate), 0) << errors();
+  EXPECT_TRUE(exists(file("fetched")));
+}
+
+TEST_F(RemoteEnd, FailsIfTheCommandIsKilledDuringItsOwnWork) {
+  std::ofstream(file("remote")) << R"(sh -c "$2"; kill -s KILL $$)";
+  EXPECT_EQ(run(on_hosts({"-n", "1", "--", "true"})), 128 + SIGKILL) << errors();
+}
+
 TEST_F(RemoteEnd, LeavesNoLineBehindATerminal) {
   std::ofstream(file("remote")) << R"(sh -c "$2" 2>&1 | sed -u 's/$/\r/')";
   EXPECT_EQ(run(on_hosts({"-n", "1", "--", "echo", "hello"})), 0);
@@ -102,6 +115,13 @@ TEST_F(RemoteEnd, TakesAlongEveryGroupOfItsSession) {
   const char* rank = R"(set -m; sleep 300 & echo $! >>"$WORK/pids")";
   EXPECT_EQ(run(on_hosts({"-n", "1", "--", "bash", "-c", rank})), 0) << errors();
   expect_nothing_left();
+}
+
+TEST_F(RemoteEnd, ComesWithThatOfItsAgentAndItsGuardian) {
+  const char* rank = R"(echo $$ >>"$WORK/pids"; guardian=$(pgrep -P $PPID -f 'landfall[-]guardian')
+      kill -9 $guardian $PPID; exec sleep 300)";
+  EXPECT_EQ(run(on_hosts({"-n", "1", "--", "sh", "-c", rank})), 255) << errors();
+  EXPECT_TRUE(eventually([&] { return is_gone(std::stoi(contents_of(file("pids")))); }));
 }
 
 TEST_F(RemoteEnd, ComesWithThatOfItsAgent) {

@@ -284,6 +284,7 @@ void serve_launcher() {
   if (setup.errand != AgentSetup::Errand::run_ranks) return attend_to_detached(setup, *carrier);
   checked(::chdir(setup.folder.c_str()), ("enter the working folder " + setup.folder).c_str());
   Agent(setup, setup.is_direct ? carrier : nullptr).run();
+  say_goodbye();
 }
 
 }  // namespace landfall::launch

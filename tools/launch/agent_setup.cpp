@@ -45,7 +45,10 @@ wire::Secret AgentSetup::key() const {
 }
 
 std::uint64_t AgentSetup::hash_of_layout() const {
-  return bootstrap::hash_of_stage(variables.at("LANDFALL_SIZE") + '\n' + hosts);
+  std::string text = hosts;
+  for (const char* name : {"LANDFALL_SIZE", "LANDFALL_RECOVERS", "LANDFALL_STAGE"})
+    text += '\n' + (variables.contains(name) ? variables.at(name) : "");
+  return bootstrap::hash_of_stage(text);
 }
 
 Command AgentSetup::command_for(std::uint32_t other_place) const {

@@ -245,7 +245,8 @@ void Agents::look_at(Place place, Clock::duration since_last_look) {
 }
 
 /// The command may have work to do after its agent, such as fetching results. But if the agent has
-/// left that carrier, the command may have lost its connection, and have failed or hang.
+/// left that carrier, the command may have lost its connection, and have failed or hang. Only the
+/// agent's goodbye then shows that it has not.
 std::pair<bool, bool> Agents::look_at_the_end(Place place, int& status, Printer& errors) {
   Seat& seat = seats_[place];
   const bool is_heard = seat.link.is_open() && seat.silence < time_to_call_again;
@@ -256,10 +257,12 @@ std::pair<bool, bool> Agents::look_at_the_end(Place place, int& status, Printer&
   if (!seat.start) return {is_heard, false};
   const bool has_carried = seat.link.carrier() == seat.start->carrier();
   const std::optional<Exit> exit = seat.start->process().wait_for({});
-  if (!exit) return {true, has_carried && status == 0};
-  read_start(place);
+  if (exit) read_start(place);
+  const bool has_lasted = seat.start->has_brought_a_goodbye();
+  if (!exit) return {true, (has_carried || has_lasted) && status == 0};
   seat.start.reset();
-  if (status == 0 && !exit->ok() && exit->signal == 0 && exit->code != no_connection) {
+  if (status == 0 && !exit->ok() && (exit->signal == 0 || has_lasted) &&
+      exit->code != no_connection) {
     status = exit->code;
     errors.say(fmt::format("the ranks on {} finished, but the command that started them {}",
                            setup().logins[place], exit->describe()));

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "bootstrap/directory/private_folder.hpp"
+#include "bootstrap/secret.hpp"
 #include "landfall/hosts.hpp"
 #include "launch/job_id.hpp"
 #include "launch/printing.hpp"
@@ -45,6 +46,8 @@ void remove_files(const fs::path& folder) {
 }
 
 // On the job's first host.
+
+nlohmann::json id_in(const std::string& record) { return nlohmann::json::parse(record)["id"]; }
 
 void launch_in_background(const AgentSetup& setup) {
   const fs::path folder = setup.job_dir;
@@ -204,6 +207,11 @@ bool is_folder_of_detached(const fs::path& folder) {
 void attend_to_detached(const AgentSetup& setup, Carrier& carrier) {
   const fs::path folder = setup.job_dir;
   std::optional<int> status;
+  if (const std::string record = contents_of(folder / record_name);
+      setup.errand == Errand::attach && !record.empty() && id_in(record) != id_in(setup.record)) {
+    throw std::runtime_error(
+        fmt::format("on {}, the folder {} now belongs to another job", own_host(), setup.job_dir));
+  }
   if (setup.errand == Errand::detach) {
     launch_in_background(setup);
     send_and_wait(carrier, {.kind = Kind::welcome, .number = 1});
@@ -238,9 +246,14 @@ int start_detached(const DetachedSpec& spec) {
     if (const std::string file = variable("LANDFALL_SECRET_FILE"); !file.empty())
       setup.secret = bootstrap::read_secret_text(file);
   }
-  setup.record = nlohmann::json{{"format", record_format},      {"host", login},
-                                {"is_local", !spec.hosts_file}, {"folder", setup.job_dir},
-                                {"program", setup.program},     {"remote_start", spec.remote_start}}
+  const std::string id = fmt::format("{:016x}", bootstrap::random_value<std::uint64_t>());
+  setup.record = nlohmann::json{{"format", record_format},
+                                {"id", id},
+                                {"host", login},
+                                {"is_local", !spec.hosts_file},
+                                {"folder", setup.job_dir},
+                                {"program", setup.program},
+                                {"remote_start", spec.remote_start}}
                      .dump(2);
   PrivateFolder folder(setup.job_dir);
   folder.claim();
@@ -267,12 +280,13 @@ int attach(const std::string& path) {
                                 " is not the folder of a job that was started with --detach");
   PrivateFolder folder(path);
   folder.claim();
-  const auto record = nlohmann::json::parse(folder.read(record_name).value_or(""), nullptr, false);
+  AgentSetup setup;
+  setup.record = folder.read(record_name).value_or("");
+  const auto record = nlohmann::json::parse(setup.record, nullptr, false);
   if (!record.is_object() || record.value("format", 0) != record_format) {
     throw std::runtime_error(
         fmt::format("{}/{} is damaged, or was written by a later release", path, record_name));
   }
-  AgentSetup setup;
   setup.errand = Errand::attach;
   const std::string host = record.at("host");
   const bool has_all = folder.has("status");

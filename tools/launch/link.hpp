@@ -25,6 +25,7 @@ struct Message {
     busy,     ///< Another agent is still heard in that place.
     file,     ///< Of a detached job's folder. The first line of the text is its name.
     refusal,  ///< The text says why. The agent ends, with its ranks.
+    goodbye,  ///< An agent's last line on the standard error that ssh gave it.
 
     // To an agent.
     start,        ///< `process` counts from 1, `stream` the resumes. `number` is its window.

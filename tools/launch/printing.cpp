@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <future>
 
 #include "bootstrap/text.hpp"
 #include "launch/receipt.hpp"
@@ -88,6 +89,13 @@ void Printer::print(std::string text, std::function<void()> then) {
   const std::scoped_lock lock(mutex_);
   queue_.emplace_back(std::move(text), std::move(then));
   changed_.notify_one();
+}
+
+void Printer::drain() {
+  const auto printed = std::make_shared<std::promise<void>>();
+  const std::future<void> end = printed->get_future();
+  print({}, [printed] { printed->set_value(); });
+  end.wait();
 }
 
 void Printer::run(std::FILE* destination) {

@@ -45,6 +45,8 @@ class Printer {
 
   /// `then` runs on that thread, after the text has been written.
   void print(std::string text, std::function<void()> then = {});
+  /// Waits until what it has been given so far has been printed.
+  void drain();
   /// One of the command's own messages.
   void say(const std::string& message) { print("landfall: " + message + '\n'); }
 

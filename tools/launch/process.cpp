@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -82,6 +83,8 @@ void continue_in_new_session(int registry, int failure_pipe) {
                          const StringTable& variables, int failure_pipe) {
   if (spec.has_own_session) {
     continue_in_new_session(spec.registry, failure_pipe);
+    // Whoever kills Landfall's processes by their names takes the guardian too.
+    if (spec.registry >= 0) ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   } else {
     ::setpgid(0, 0);
   }

@@ -22,7 +22,8 @@ struct ProcessSpec {
   std::string pid_variable{};  ///< If given, the process gets its own id in this variable.
   std::array<int, 2> open_outputs{-1, -1};  ///< Descriptors in place of `output` and `errors`.
   /// Every process group in that POSIX session is then treated as the child's own. The child leads
-  /// neither, or `setsid` would put the work in the background and exit with 0.
+  /// neither, or `setsid` would put the work in the background and exit with 0. With a `registry`,
+  /// it also ends with the thread that has started it.
   bool has_own_session = false;
 };
 

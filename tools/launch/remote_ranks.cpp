@@ -41,6 +41,18 @@ RemoteRanks::RemoteRanks(Agents::Plan plan, const std::vector<Berth>& berths,
   for (const Berth& berth : berths) ranks_.push_back({berth});
 }
 
+int RemoteRanks::conclude(int status) {
+  // Agents that others have started exit with this status, so it must not change afterwards.
+  if (status == 0 && !agents_.starts_agent_in(static_cast<Place>(hosts_.size() - 1))) {
+    for (Printer& printer : printers_) printer.drain();
+    if (std::ferror(stdout) != 0 || std::ferror(stderr) != 0) {
+      printers_[1].say("not all of the output could be written");
+      status = EXIT_FAILURE;
+    }
+  }
+  return agents_.conclude(status, printers_[1]);
+}
+
 std::vector<HostSlot> RemoteRanks::slots() const {
   std::vector<HostSlot> slots;
   slots.reserve(size());

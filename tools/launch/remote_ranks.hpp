@@ -25,7 +25,7 @@ class RemoteRanks final : public Ranks {
 
   [[nodiscard]] Agents& agents() { return agents_; }
   /// As `Agents::conclude`.
-  int conclude(int status) { return agents_.conclude(status, printers_[1]); }
+  int conclude(int status);
   /// Where each rank is now.
   [[nodiscard]] std::vector<HostSlot> slots() const;
 

@@ -8,6 +8,14 @@
 #include "launch/input_socket.hpp"
 
 namespace landfall::launch {
+namespace {
+
+void send_as_error(const Message& message) {
+  const std::string line = Carrier::line_of(message);
+  std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
+}
+
+}  // namespace
 
 RemoteStart::RemoteStart(const AgentSetup& setup, const Poller& poller, std::uint64_t key,
                          int registry)
@@ -27,9 +35,13 @@ RemoteStart::RemoteStart(const AgentSetup& setup, const Poller& poller, std::uin
 
 std::size_t RemoteStart::work(const Handlers& handlers) {
   const auto take = [&](const Message& message) {
-    if (message.kind != Message::Kind::ready) return handlers.on_message(message);
-    if (!setup_.empty())
+    if (message.kind == Message::Kind::goodbye) {
+      has_brought_a_goodbye_ = true;
+    } else if (message.kind != Message::Kind::ready) {
+      handlers.on_message(message);
+    } else if (!setup_.empty()) {
       carrier_->send({.kind = Message::Kind::setup, .text = std::exchange(setup_, {})});
+    }
   };
   errors_->work(take, handlers.on_errors);
   return carrier_->work(
@@ -51,8 +63,7 @@ AgentSetup receive_setup(Carrier& carrier) {
   }
   // The command on the way may hold back either stream.
   const Message ready{.kind = Message::Kind::ready};
-  const std::string line = Carrier::line_of(ready);
-  std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
+  send_as_error(ready);
   carrier.send(ready);
   constexpr int patience_ms = 35'000;
   std::optional<AgentSetup> setup;
@@ -69,5 +80,7 @@ AgentSetup receive_setup(Carrier& carrier) {
   }
   return *setup;
 }
+
+void say_goodbye() { send_as_error({.kind = Message::Kind::goodbye}); }
 
 }  // namespace landfall::launch

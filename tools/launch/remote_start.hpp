@@ -26,10 +26,13 @@ class RemoteStart {
   std::size_t work(const Handlers& handlers);
   [[nodiscard]] const std::shared_ptr<Carrier>& carrier() const { return carrier_; }
   [[nodiscard]] Process& process() { return *process_; }
+  /// Whether the command has kept its connection until the agent's end.
+  [[nodiscard]] bool has_brought_a_goodbye() const { return has_brought_a_goodbye_; }
 
  private:
   std::string setup_;  ///< Empty once it has been sent.
   bool has_spoken_ = false;
+  bool has_brought_a_goodbye_ = false;
   std::shared_ptr<Carrier> carrier_;
   std::optional<Carrier> errors_;
   std::optional<Process> process_;
@@ -37,5 +40,6 @@ class RemoteStart {
 
 /// The other end of that: what comes on this process's standard input. Throws if that ends first.
 AgentSetup receive_setup(Carrier& carrier);
+void say_goodbye();
 
 }  // namespace landfall::launch
