@@ -95,6 +95,25 @@ Records use one connection, and [bundles](bundles.md) began only at a rate that 
 A send that has waited under 2 ms stays a record, so an urgent one does. The first form worked only once: its window had then grown past what the socket
 holds, so it never pinged again. A sender now pings after a wait for its socket too. A link that is simply full looks the same, and gets bundles that gain nothing.
 
+A message of low priority then passed the bundles as a record, which a test of collectives caught. It is now pulled behind them.
+
+## What shipped, beside the finished shards
+
+| `fat`, thousands a second | Before | After |
+|---|---|---|
+| `150us` | 104, 94, 99 | 117, **215**, 122 |
+| `50us` | 108, 115, 115 | 131, **481**, 139 |
+| 12 KiB | 61, 66, 60 | **192**, 66, **192** |
+| `32k` | 33, 35, 32 | 30, 29, 30 |
+| 64 KiB | 33, 38, 39 | 57, 58, 53 |
+| 128 KiB | 23, 21, 22 | 35, 31, 37 |
+| 256 KiB, tasks of 1 ms | 8, 10, 8 | 17, 18, 18 |
+| `blocks` | 13, 23, 23 | 23, 26, 20 |
+| `tiles` | 79, 76, 84 | 79, 85, 88 |
+
+Of the first four rows, only the bold runs had the rate of a split engine. The others had that of one thread, so there the rule for splitting was the limit, and **`32k`
+loses a tenth unless the engine splits.** `seismic-2x16`, `cg-8x4`, `halo-8x4`, `sweep-8x4` and `incast-7` stayed within 2.5%, and `bulk 64k` and `size-step` did not lose beyond their noise.
+
 ## What else was weighed
 
 | | Result |

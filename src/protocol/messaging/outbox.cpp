@@ -258,8 +258,12 @@ bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& write
   }
   const bool has_room = room_for(peer).allows(send.size) ||
                         (is_paced(peer, send) && !peer.out.is_overflow(send, context_.wall_time()));
+  // As a record, it would pass the more urgent ones that have overflowed.
+  const bool follows_overflow = peer.out.overflows && peer.transfers > 0 && send.size > 0 &&
+                                send.priority < peer.out.usual_priority;
   // A record whose buffer is bad is announced, and then fails at both ends as a tile does.
   send.eager = !send.with_movers && send.bad_buffer == BadBuffer::none && has_room &&
+               !follows_overflow &&
                (!peer.out.pulls_large || send.size <= most_eager_bytes_on_a_slow_link);
   if (send.eager)
     send.eager = context_.copies.gather(peer, send, [&] { return lay_out_eager(send, writer); });

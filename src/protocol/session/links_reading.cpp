@@ -107,7 +107,6 @@ bool Links::read_once(Peer& peer) {
   if (is_gone() || peer.link->awaits_node) return false;
   Link& link = *peer.link;
   link.keep(rest);
-  if (link.pacer.is_answered(peer.stream.acknowledged)) set_pace(peer, context_.wall_time());
   if (const std::uint64_t frames = peer.stream.received - received; frames > 0)
     link.frame_bytes = std::max((bytes.size() - rest.size()) / frames, sizeof(wire::Frame));
   const bool was_full = moved.bytes == asked;
@@ -229,6 +228,8 @@ std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::b
       if (is_shard) break;
     }
   }
+  if (peer.link && peer.link->pacer.is_answered(peer.stream.acknowledged))
+    set_pace(peer, context_.wall_time());
   return bytes;
 }
 
