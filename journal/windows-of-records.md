@@ -95,6 +95,8 @@ Records use one connection, and [bundles](bundles.md) began only at a rate that 
 A send that has waited under 2 ms stays a record, so an urgent one does. The first form worked only once: its window had then grown past what the socket
 holds, so it never pinged again. A sender now pings after a wait for its socket too. A link that is simply full looks the same, and gets bundles that gain nothing.
 
+With the finished shards, four more runs on a busy host gave 0.82 to 0.89. But a pair's very first 96 MiB of 4 KiB got 0.3, where the first form had 0.77. That was not traced.
+
 A message of low priority then passed the bundles as a record, which a test of collectives caught. It is now pulled behind them.
 
 ## What shipped, beside the finished shards
