@@ -1,7 +1,6 @@
 #include "tests/sim/checkers/stalls.hpp"
 
 #include <algorithm>
-#include <optional>
 
 #include "tests/sim/checkers/checkers.hpp"
 #include "tests/sim/checkers/faults.hpp"
@@ -30,16 +29,18 @@ Time last_healing(const FaultIndex::Faults& faults, Time now) {
   return last;
 }
 
-/// A receive from several sources that went on to get another's message never waited for this one.
+/// Since when some receive has been free for it, with no gap. One that has taken another sender's
+/// message was free at least until that was sent.
 Time first_awaited(const Record& send, const Life& receiver) {
-  std::optional<Time> first;
-  for (const Record* taker : receiver.records) {
+  Time since = never;
+  for (std::size_t left = receiver.records.size(); left > 0; --left) {
+    const Record* const taker = receiver.records[left - 1];
+    if (!taker->covers(send)) continue;
     const bool took_another =
-        taker->is_receive() && taker->succeeded() && taker->result.peer != send.life->rank;
-    if (taker->covers(send) && !took_another)
-      first = std::min(first.value_or(never), taker->posted.time);
+        taker->succeeded() && taker->message != nullptr && taker->result.peer != send.life->rank;
+    if (!took_another || taker->message->posted.time >= since) since = taker->posted.time;
   }
-  return first.value_or(Time{});
+  return since;
 }
 
 }  // namespace
