@@ -51,3 +51,21 @@ profile leaves 2.8 us of the 6.4 serial, which is a limit of 350,000 records a s
   early messages take over 1/16 of the budget.
 - Waking every shard after each turn of the node made `DenseStart.OnTwoCoresLosesNobody` lose peers, with three shards
   forced on each of its ranks. Now only those with work are woken.
+
+## A second look
+
+These model-made trials used a build that split, merged and dealt out the slices at random between
+turns, and slept around some pushes into a slice's box ([the patch](patches/shards-at-random.patch)).
+Forcing the number of shards never merges a healthy engine, so it had missed
+[a send that passed another](bugs/shards-01-send-passed-a-stray.md). After that fix, seven recorded runs of
+`landfall chaos` under faults broke no rule. TSan reported no race in 1,600 tests of such a build.
+
+The simulator failed 62 of 70,000 schedules with shards and 50 of the same without, over the ordinary
+kind, flows and bundles. All were late errors, stalls, lost peers or the first case below.
+
+| Seed | What it is |
+|---|---|
+| 20124, `no_hang` | No hang. A window of 256 bytes moves 20 kB a second, and the checker waits 20 s for a completion |
+| 21964 of flows, `error_deadline` | A dead link, and its only relay loses data too. The error took 8.9 s |
+| 22569 of bundles, `healthy_pair` | Two outages with 1.4 s between them, in which one direction's tiles did not resume |
+| 103991 with shards, `healthy_pair` | A rank closes 0.1 ms after a replacement has joined, and does not tell it |
