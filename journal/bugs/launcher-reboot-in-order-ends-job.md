@@ -7,6 +7,8 @@
 restarts on its host.
 
 **Fix.** Such a host counts as lost. Its ranks are moved or left out if they can be, and otherwise restarted
-under a new agent there. Only a task of Slurm can get no new agent.
+under a new agent there. Only a task of Slurm can get no new agent. A host that is going down refuses ssh at once, which
+spent ten restarts in a second, so one restart now tries it every 5 s until the time for a `join` is over.
 
-**Test.** `tests/faults/launcher/agent_returns_after_shutdown.sh`.
+**Test.** `tests/faults/launcher/agent_returns_after_shutdown.sh`, and
+`HostAgents.AreStartedAgainOnceTheirHostHasRebooted`.

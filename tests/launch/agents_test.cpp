@@ -77,6 +77,21 @@ TEST_F(HostAgents, OutliveTheirParentInATree) {
   expect_nothing_left();
 }
 
+/// The host takes no login for 2 s. Each rank may be restarted once, and the second is slow to end.
+TEST_F(HostAgents, AreStartedAgainOnceTheirHostHasRebooted) {
+  std::ofstream(file("hosts")) << "a slots=2\n";
+  set_rule(R"(find "$WORK" -name down -newermt '-2 seconds' | grep -q . && exit 255)");
+  const char* rank = R"([ "$LANDFALL_RESTARTED" ] && exec echo again
+      if [ $LANDFALL_RANK = 1 ]; then trap 'sleep 0.3; exit 9' TERM; touch "$WORK/up"
+      else until [ -e "$WORK/up" ]; do sleep 0.05; done; touch "$WORK/down"; kill $PPID; fi
+      while :; do sleep 0.05; done)";
+  EXPECT_EQ(
+      run(on_hosts({"--agents=yes", "--restart", "--max-restarts=2", "--", "sh", "-c", rank})), 0)
+      << errors();
+  EXPECT_THAT(errors(), HasSubstr("rank 1 exited with code 9"));
+  EXPECT_THAT(output(), UnorderedElementsAre("[0] again", "[1] again"));
+}
+
 TEST_F(HostAgents, ThatCannotCallTheLauncherAreStartedFromThere) {
   std::ofstream(file("hosts")) << "a\nb\nc\n";
   set_rule(R"([ $1 = c ] && [ "$HOST" ] && export line &&

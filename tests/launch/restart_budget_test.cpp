@@ -21,6 +21,16 @@ TEST(RestartBudget, GivesEachRestartBackAfterAnHour) {
   }
 }
 
+TEST(RestartBudget, GivesAResumeOnlyTheRestartsOfItsView) {
+  RestartBudget budget(5);
+  for (const std::uint64_t view : {1, 2, 2}) {
+    budget.refresh(start, {1}, view);
+    budget.spend();
+  }
+  budget.give_back_those_of_the_view();
+  EXPECT_EQ(budget.left(), 4U);
+}
+
 TEST(RestartBudget, GivesNoneBackToAJobThatGetsNoFurther) {
   RestartBudget budget(1);
   budget.refresh(start, {1, 7});

@@ -22,6 +22,7 @@ constexpr auto tick = 50ms;
 constexpr auto time_to_call_again = longest_lull + 1500ms;
 constexpr auto time_for_a_hello = 10s;
 constexpr auto time_to_exit = 10s;
+constexpr auto pause_between_tries = 5s;
 
 Message refusal(std::string why) { return {.kind = Kind::refusal, .text = std::move(why)}; }
 
@@ -31,9 +32,7 @@ Agents::Agents(Plan plan, Handlers handlers)
     : plan_(std::move(plan)),
       handlers_(std::move(handlers)),
       seats_(plan_.places),
-      time_to_come_(plan_.setup.logins.size() < plan_.places
-                        ? bootstrap::join_timeout_from_environment()
-                        : 0s) {
+      time_to_come_(bootstrap::join_timeout_from_environment()) {
   AgentSetup& setup = plan_.setup;
   const bootstrap::Interfaces interfaces;
   const bootstrap::Address any = bootstrap::wildcard_address(interfaces.has_ipv6());
@@ -100,9 +99,10 @@ void Agents::open_link(Place place) {
   if (status_) send(place, {.kind = Kind::over, .number = static_cast<std::uint64_t>(*status_)});
 }
 
-void Agents::summon(Place place) {
+void Agents::summon(Place place, bool may_reboot) {
   Seat& seat = seats_[place];
   if (seat.has_link) return;
+  if (may_reboot) seat.next_try = pause_between_tries;
   const Place family = plan_.fan_out == 0 ? 0 : place / plan_.fan_out;
   // Only the first attempt goes through the parent, which may be lost by the time of a later one.
   if (starts_agent_in(place) && family > 0 && seat.attempt == 0 && seats_[family - 1].has_link) {
@@ -122,7 +122,7 @@ void Agents::start_from_here(Place place) {
   seats_[place].start = std::make_unique<RemoteStart>(own, poller_, place, plan_.registry);
 }
 
-void Agents::stand_in_for_parent(Place place) try {
+void Agents::try_from_here(Place place) try {
   seats_[place].parent.reset();
   if (!status_) start_from_here(place);
 } catch (const std::system_error& error) {
@@ -208,7 +208,7 @@ void Agents::take(Place place, const std::shared_ptr<Carrier>& carrier, const Me
   if (link.carrier() != carrier || !link.accept(message)) return;
   if (message.kind != Kind::unreached) return handlers_.on_message(place, message);
   if (message.rank < seats_.size() && seats_[message.rank].parent == place)
-    stand_in_for_parent(message.rank);
+    try_from_here(message.rank);
 }
 
 void Agents::note_heard(Place place, const std::shared_ptr<Carrier>& carrier, std::size_t bytes) {
@@ -230,7 +230,7 @@ void Agents::look_at(Place place, Clock::duration since_last_look) {
     if (seat.silence > std::chrono::seconds(setup().patience))
       give_up(place, {no_connection}, "it does not answer");
   } else if (seat.parent) {
-    if (!seats_[*seat.parent].has_link) stand_in_for_parent(place);
+    if (!seats_[*seat.parent].has_link) try_from_here(place);
   } else if (!seat.start) {
     if (const std::optional<Exit> exit = step_ ? step_->wait_for({}) : std::nullopt)
       return give_up(place, exit->ok() ? Exit{no_connection} : *exit, "srun " + exit->describe());
@@ -239,6 +239,11 @@ void Agents::look_at(Place place, Clock::duration since_last_look) {
   } else if (const std::optional<Exit> exit = seat.start->process().wait_for({})) {
     read_start(place);
     if (is_present(place)) return;
+    if (seat.next_try && exit->code == no_connection && seat.silence < time_to_come_) {
+      if (seat.silence < *seat.next_try) return;
+      seat.next_try = seat.silence + pause_between_tries;
+      return try_from_here(place);
+    }
     give_up(place, exit->ok() ? Exit{no_connection} : *exit,
             "the command that was to start it " + exit->describe());
   }

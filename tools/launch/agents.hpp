@@ -48,7 +48,8 @@ class Agents {
   [[nodiscard]] const AgentSetup& setup() const { return plan_.setup; }
 
   /// Starts an agent there or begins to wait for one, unless it has one. Throws if that fails.
-  void summon(Place place);
+  /// A host that `may_reboot` is tried again and again, for as long as a `join` would wait.
+  void summon(Place place, bool may_reboot);
   /// It is dropped if the place has no agent, and awaits none.
   void send(Place place, const Message& message);
   void send_to_all(const Message& message);
@@ -80,6 +81,7 @@ class Agents {
     std::unique_ptr<RemoteStart> start{};
     Clock::duration silence{};
     Clock::duration closed_for{};
+    std::optional<Clock::duration> next_try{};  ///< A silence, if the host may be rebooting.
     std::uint64_t heard_bytes = 0;
   };
 
@@ -92,7 +94,7 @@ class Agents {
   void serve(const std::stop_token& stop);
   void open_link(Place place);
   void start_from_here(Place place);
-  void stand_in_for_parent(Place place);
+  void try_from_here(Place place);
   void read_start(Place place);
   void read_caller(Caller& caller);
   /// Returns the place, if the agent has it from now on.

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "bootstrap/secret.hpp"
+#include "launch/ranks.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -31,9 +32,9 @@ bool was_finished_with(const Job& stage, Rank rank) {
 }
 
 /// Whether only a script was killed, after the stage's program had exited with 0.
-bool came_between_stages(const Ending& ending, const Job& stage) {
+bool came_between_stages(const Ending& ending, const Job& stage, const History& log) {
   return ending.notes.has(Note::succeeded) && !ending.is_own_failure() &&
-         may_be_part_of_a_script(stage);
+         may_be_part_of_a_script(stage, log);
 }
 
 bool has_always_lacked(const Job& stage, Rank rank) {
@@ -68,11 +69,11 @@ bool is_made_up_for(const Ending& ending, const History& log) {
   if (went_on_without(ending, stage)) return true;
   if (!was_restarted) return false;
   // A program may have had results to write, and no checkpoint is left to make them again.
-  if (stage.is_done()) return came_between_stages(ending, stage);
+  if (stage.is_done()) return came_between_stages(ending, stage, log);
   // Without views, only a script itself knows whether it had finished a stage that it skips.
   return stage.roster()[ending.rank].generation > ending.generation ||
          has_begun_a_later_stage(ending.rank, *ending.stage, log) ||
-         (stage.workers().empty() && may_be_part_of_a_script(stage));
+         (stage.workers().empty() && may_be_part_of_a_script(stage, log));
 }
 
 /// Of the failures that have ended the job. A rank closes its node before it exits, so a peer that
@@ -136,8 +137,12 @@ std::string Ending::describe() const {
       cause == Cause::retired ? "is out of the job's reach, or was retired" : exit.describe());
 }
 
-bool may_be_part_of_a_script(const Job& stage) {
-  return stage.stage() != bootstrap::hash_of_stage("") || stage.size() == 1;
+bool may_be_part_of_a_script(const Job& stage, const History& log) {
+  // The name of a resume is the launcher's, and says nothing of a script.
+  const auto resumes = static_cast<unsigned>(log.jobs().size() - 1);
+  const bool is_resume = stage.stage() == bootstrap::hash_of_stage(stage_of_resume(resumes));
+  const Job& named = is_resume ? log.jobs().front() : stage;
+  return named.stage() != bootstrap::hash_of_stage("") || stage.size() == 1;
 }
 
 bool is_beyond_remedy(const Ending& ending, const History& log) {
@@ -145,7 +150,8 @@ bool is_beyond_remedy(const Ending& ending, const History& log) {
   if (log.abort() || ending.notes.has(Note::aborted)) return true;
   if (!ending.stage || *ending.stage >= log.jobs().size()) return false;
   const Job& stage = log.jobs()[*ending.stage];
-  return stage.is_done() && !went_on_without(ending, stage) && !came_between_stages(ending, stage);
+  return stage.is_done() && !went_on_without(ending, stage) &&
+         !came_between_stages(ending, stage, log);
 }
 
 JobStatus status_of(std::span<const Ending> endings, const History& log, const Demands& demands) {

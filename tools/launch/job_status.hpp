@@ -60,6 +60,6 @@ bool is_beyond_remedy(const Ending& ending, const membership::History& log);
 
 /// A script names its stages, and may have more to do after each. That of a single rank need not
 /// name them.
-bool may_be_part_of_a_script(const membership::Job& stage);
+bool may_be_part_of_a_script(const membership::Job& stage, const membership::History& log);
 
 }  // namespace landfall::launch

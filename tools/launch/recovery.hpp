@@ -5,6 +5,7 @@
 #include <deque>
 #include <optional>
 #include <stdexcept>
+#include <utility>
 
 #include "landfall/types.hpp"
 
@@ -44,8 +45,17 @@ class RestartBudget {
   explicit RestartBudget(unsigned most) : most_(most) {}
 
   [[nodiscard]] unsigned left() const { return most_ - static_cast<unsigned>(spent_.size()); }
-  void spend() { spent_.emplace_back(now_, progress_); }
-  void refresh(Clock::time_point now, const Progress& progress) {
+  void spend() {
+    spent_.emplace_back(now_, progress_);
+    ++spent_in_view_;
+  }
+  /// For a resume, which takes their place. The view is that of the last `refresh`.
+  void give_back_those_of_the_view() {
+    for (; spent_in_view_ > 0 && !spent_.empty(); --spent_in_view_) spent_.pop_back();
+  }
+  void refresh(Clock::time_point now, const Progress& progress, std::uint64_t view = 0) {
+    if (std::exchange(view_, view) != view || progress.stages != progress_.stages)
+      spent_in_view_ = 0;
     now_ = now;
     progress_ = progress;
     while (!spent_.empty() && now - spent_.front().first >= period &&
@@ -57,6 +67,8 @@ class RestartBudget {
   unsigned most_;
   Clock::time_point now_{};
   Progress progress_;
+  std::uint64_t view_ = 0;
+  unsigned spent_in_view_ = 0;
   std::deque<std::pair<Clock::time_point, Progress>> spent_;
 };
 

@@ -19,6 +19,7 @@ std::uint64_t window_for(Rank size) {
 
 /// More than pulses and the ends of a few ranks would take.
 constexpr std::uint64_t bytes_of_output = 4096;
+constexpr std::chrono::seconds time_to_leave{2};
 
 }  // namespace
 
@@ -65,11 +66,12 @@ void RemoteRanks::restart(Rank rank) {
   State& state = ranks_.at(rank);
   const Place place = state.berth.place;
   Host& host = hosts_[place];
-  if (host.is_leaving && agents_.is_present(place))
+  const bool may_reboot = host.is_leaving;
+  if (may_reboot && agents_.is_present(place))
     agents_.give_up(place, {no_connection}, "it has been told to end");
   if (host.running.empty()) host.label = fmt::format("[{}] ", rank);
   host.name = state.berth.slot.host;
-  agents_.summon(place);
+  agents_.summon(place, may_reboot);
   state = {state.berth, state.process + 1};
   host.running.insert(rank);
   excuse(rank);
@@ -78,6 +80,10 @@ void RemoteRanks::restart(Rank rank) {
 
 std::optional<Ending> RemoteRanks::ending_of(Rank rank) {
   const std::scoped_lock lock(agents_.mutex());
+  // A restart gives up a leaving agent, which should first report the ends of its other ranks.
+  const Host& host = hosts_[ranks_[rank].berth.place];
+  if (host.is_leaving && !host.running.empty() && Clock::now() < host.left_at + time_to_leave)
+    return std::nullopt;
   return ranks_[rank].ending;
 }
 
@@ -175,7 +181,8 @@ void RemoteRanks::excuse(Rank rank) {
 
 void RemoteRanks::take(Place place, const Message& message) {
   Host& host = hosts_[place];
-  if (message.kind == Kind::leaving) host.is_leaving = true;
+  if (message.kind == Kind::leaving && !std::exchange(host.is_leaving, true))
+    host.left_at = Clock::now();
   if (message.kind == Kind::output && message.stream < printers_.size()) print(place, message);
   if (message.kind == Kind::flush) {
     for (auto& [view, flush] : flushes_) {

@@ -63,6 +63,7 @@ class RemoteRanks final : public Ranks {
     /// By rank, process and stream.
     std::map<std::tuple<Rank, std::uint32_t, std::uint32_t>, Lines> lines{};
     bool is_leaving = false;
+    Clock::time_point left_at{};
     std::optional<std::uint64_t> heard_at_kill{};
   };
 

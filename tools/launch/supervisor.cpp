@@ -157,6 +157,10 @@ class Supervisor {
     return {stages.size(), stages.back().checkpoint().value().number};
   }
 
+  [[nodiscard]] std::uint64_t view_number() const {
+    return history().jobs().empty() ? 0 : history().jobs().back().view().number;
+  }
+
   /// Ranks that all die together are not seen so, and the first must leave a restart for the
   /// resume.
   bool waits_for_more_ends(const std::vector<Ending>& ended) {
@@ -181,7 +185,7 @@ class Supervisor {
                           [](const Ending& end) { return end.exit.signal != 0; });
     // Only now, since an abort is entered before any rank exits for it.
     if (log_ != nullptr) log_->refresh();
-    restarts_.refresh(Clock::now(), progress());
+    restarts_.refresh(Clock::now(), progress(), view_number());
     if (phase_ < Phase::terminating) look_for_abort(ended);
     if (log_ != nullptr) {
       // The agent may still be heard on a host from which a restarted rank cannot reach the job.
@@ -211,7 +215,7 @@ class Supervisor {
 
   /// Once the members of the last view have exited, a restarted rank has no job left to join.
   void end_latecomers() {
-    if (may_be_part_of_a_script(*log_->job()) ||
+    if (may_be_part_of_a_script(*log_->job(), history()) ||
         !std::ranges::all_of(live_, [this](Rank rank) { return is_shut_out(rank); })) {
       return;
     }
@@ -347,6 +351,7 @@ class Supervisor {
 
   /// It also takes the place of restarts that are on their way into the old job.
   void resume(std::vector<Ending>& ended) {
+    restarts_.give_back_those_of_the_view();
     restarts_.spend();
     say(fmt::format(
         "{}, and no rank is left; resuming from the checkpoint folder ({} restarts left)",
@@ -404,7 +409,8 @@ class Supervisor {
 
   Remedy recover_from(const Ending& end) {
     const membership::Job* const job = log_ != nullptr ? log_->job() : nullptr;
-    const bool is_over = job != nullptr && job->is_done() && !may_be_part_of_a_script(*job);
+    const bool is_over =
+        job != nullptr && job->is_done() && !may_be_part_of_a_script(*job, history());
     // The others may still be writing results that nothing can make again, so they are left to end.
     if (is_over && !end.is_own_failure()) {
       say(end.describe() + ", after the final commit");
