@@ -149,7 +149,8 @@ bool Desk::store(const Entry& entry) {
 Reply Desk::take(const request::Offer& offer, Clock::time_point now) {
   const std::vector<Entry> entries = decode(offer.entry, "a rank's offer");
   // What was meant for an earlier keeper was decided on that one's log.
-  if (entries.size() != 1 || offer.keeper != identity_) return reply::Receipt{.is_refused = true};
+  if (entries.size() != 1 || entries[0].is_a_stand_in() || offer.keeper != identity_)
+    return reply::Receipt{.is_refused = true};
   if (entries[0].kind == Entry::Kind::abort) note_abort(entries[0]);
   log_.refresh();
   if (offer.index == log_.length()) take_offer(entries[0], now);
@@ -199,8 +200,9 @@ Reply Desk::take(const request::Restore& restore, Clock::time_point now) {
     return reply::Receipt{is_taken};
   }
   for (const Entry& entry : decode(restore.entries, "a rank's copy")) {
-    // A name is used once.
-    if (entry.kind == Entry::Kind::found && log_.job_of(entry.number) != nullptr)
+    // A name is used once, and only a storage packs commits.
+    if ((entry.kind == Entry::Kind::found && log_.job_of(entry.number) != nullptr) ||
+        entry.kind == Entry::Kind::packed)
       return reply::Receipt{.is_refused = true};
     if (!store(entry)) break;
   }

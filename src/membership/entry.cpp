@@ -11,9 +11,10 @@ namespace landfall::membership {
 namespace {
 
 constexpr std::array<char, 4> magic{'L', 'F', 'L', 'G'};
-/// Version 1 has the same layout. It left the program and the `Deaths` empty, which means unknown.
-constexpr std::uint16_t format_version = 2;
-constexpr Entry::Kind last_kind = Entry::Kind::abort;
+/// Earlier versions have the same layout, and no stand-ins. Version 1 left the program and the
+/// `Deaths` empty, which means unknown.
+constexpr std::uint16_t format_version = 3;
+constexpr Entry::Kind last_kind = Entry::Kind::packed;
 
 /// The members, the text and a checksum of all three follow it.
 struct Header {
@@ -54,6 +55,9 @@ Entry take_entry(std::string_view& bytes, std::string_view source) {
   bytes.copy(reinterpret_cast<char*>(entry.members.data()), member_bytes, sizeof header);
   for (Rank rank = 0; entry.kind == Entry::Kind::found && rank < entry.members.size(); ++rank)
     require(entry.members[rank].rank == rank && entry.members[rank].run == entry.members[0].run);
+  const std::uint64_t most = entry.kind == Entry::Kind::packed ? volume_size : 1ULL << 40;
+  require(!entry.is_a_stand_in() ||
+          (entry.members.size() == 1 && entry.number > 0 && entry.number <= most));
   bytes.remove_prefix(end + sizeof(std::uint32_t));
   return entry;
 }
@@ -74,6 +78,36 @@ std::string encode(const Entry& entry) {
   const std::uint32_t checksum = wire::checksum(bytes_in(bytes));
   wire::append(bytes, wire::bytes_of(checksum));
   return bytes;
+}
+
+std::vector<Entry> pack_commits(std::vector<Entry> entries) {
+  const auto is_commit = [](const Entry& entry) {
+    return entry.members.size() == 1 &&
+           (entry.kind == Entry::Kind::commit || entry.kind == Entry::Kind::packed);
+  };
+  const auto are_of_a_run = [&](const Entry& first, const Entry& second) {
+    return is_commit(first) && is_commit(second) && first.members[0].run == second.members[0].run;
+  };
+  std::vector<Entry> kept;
+  for (std::size_t i = 0; i < entries.size(); ++i) {
+    if (i + 1 == entries.size() || !are_of_a_run(entries[i], entries[i + 1])) {
+      kept.push_back(std::move(entries[i]));
+    } else if (!kept.empty() && are_of_a_run(kept.back(), entries[i])) {
+      kept.back().number += entries[i].indices();
+    } else {
+      kept.push_back({Entry::Kind::packed, entries[i].members, entries[i].indices()});
+    }
+  }
+  return kept;
+}
+
+std::vector<Entry> skip(std::vector<Entry> entries, std::uint64_t indices) {
+  auto first = entries.begin();
+  for (; first != entries.end() && first->indices() <= indices; ++first)
+    indices -= first->indices();
+  if (first != entries.end()) first->number -= indices;
+  entries.erase(entries.begin(), first);
+  return entries;
 }
 
 std::vector<Entry> decode(std::string_view bytes, std::string_view source) {

@@ -44,7 +44,7 @@ bool Follower::pledge(std::uint64_t keeper, const wire::KeepersWord& word) {
 
 Follower::Answer Follower::take_refusal(const reply::Mismatch& answer) {
   const Transcript& copy = job_.transcript();
-  if (answer.length < copy.length() && copy.digest(answer.length) == answer.digest) {
+  if (answer.length < copy.length() && copy.begins_with(answer.length, answer.digest)) {
     keepers_length_ = answer.length;
     owes_a_report_ = true;
     return Answer::behind;
@@ -55,8 +55,12 @@ Follower::Answer Follower::take_refusal(const reply::Mismatch& answer) {
       !pledge(answer.keeper, answer.word)) {
     return Answer::refused;
   }
+  std::vector<Entry> entries = decode(copy.bytes_from(1, SIZE_MAX), "this process's memory");
+  do {
+    entries.pop_back();
+  } while (!entries.empty() && entries.back().is_a_stand_in());
   Job shorter(job_.founders(), job_.stage(), job_.program());
-  for (std::uint64_t index = 1; index + 1 < copy.length(); ++index) shorter.record(copy.at(index));
+  for (const Entry& entry : entries) shorter.record(entry);
   job_ = std::move(shorter);
   return Answer::behind;
 }
@@ -81,8 +85,12 @@ Follower::Answer Follower::take(const Reply& answer) {
 
   for (const Entry& entry : entries) job_.record(entry);
   if (!entries.empty() && word.settled != copy.length()) owes_a_report_ = true;
-  while (settled_length_ < std::min(word.settled, copy.length()))
-    settled_.follow(copy.at(settled_length_++));
+  while (settled_length_ < std::min(word.settled, copy.length())) {
+    const Entry entry = copy.at(settled_length_);
+    settled_.follow(entry);
+    settled_length_ =
+        std::min(word.settled, settled_length_ + (entry.is_a_stand_in() ? entry.number : 1));
+  }
   backed_ = std::max(backed_, std::min(word.backed, job_.changes()));
   knows_a_sure_keeper_ |=
       word.standing >= wire::KeepersWord::Standing::cut_off && word.backed <= job_.changes();

@@ -14,7 +14,7 @@ auto* find_in(auto& jobs, const wire::Run& run) {
 }  // namespace
 
 void History::apply(const Entry& entry) {
-  ++length_;
+  length_ += entry.indices();
   if (entry.kind == Entry::Kind::abort) {
     if (!abort_) abort_ = entry;
     return;

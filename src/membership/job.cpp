@@ -5,6 +5,7 @@
 namespace landfall::membership {
 
 void Job::follow(const Entry& entry) {
+  if (entry.is_a_stand_in()) return;
   if (entry.kind == Entry::Kind::view) return begin_view(entry.number);
   if (entry.kind == Entry::Kind::commit) return commit(entry.number, entry.text);
   for (const wire::Member& member : entry.members) {
@@ -62,6 +63,10 @@ void Job::apply(Entry::Kind kind, const wire::Member& member) {
 void Job::commit(std::uint64_t number, const std::string& note) {
   checkpoint_ = {view_.number, number, note};
   hashes_of_notes_[{view_.number, number}] = std::hash<std::string>()(note);
+  if (hashes_of_notes_.size() <= remembered_commits) return;
+  // Each view's highest number stays.
+  const auto old = std::prev(hashes_of_notes_.end(), remembered_commits + 1);
+  if (old->first.first == std::next(old)->first.first) hashes_of_notes_.erase(old);
 }
 
 std::vector<wire::Member> Job::holders() const {

@@ -128,7 +128,7 @@ class Job {
   [[nodiscard]] const std::optional<Checkpoint>& checkpoint() const { return checkpoint_; }
   /// Whether that view has committed this number or a higher one.
   [[nodiscard]] bool has_committed(std::uint64_t view, std::uint64_t number) const;
-  /// Whether that view has committed this number with another note.
+  /// Whether that view has lately committed this number with another note.
   [[nodiscard]] bool contradicts(const wire::Commit& commit) const;
   /// Whether the program has said that its work is done.
   [[nodiscard]] bool is_done() const;

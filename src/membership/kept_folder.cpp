@@ -14,7 +14,7 @@ std::vector<Entry> KeptFolder::read(std::uint64_t from) {
   if (from > length_) return entries;
   for (std::uint64_t index = from; const Entry& entry : entries) {
     memory_->offer(index, entry);
-    std::uint64_t length = index++;
+    std::uint64_t length = std::exchange(index, index + entry.indices());
     length_.compare_exchange_strong(length, index);
   }
   return memory_->read(from);
@@ -36,9 +36,51 @@ bool KeptFolder::mend_the_name(bool is_job_running) {
   if (!is_due || !is_job_running || length_ == 0) return token.has_value();
   // It shows a reader how long the log is.
   const std::uint64_t last = length_ - 1;
-  files_->offer(last, memory_->read(last).front());
+  put_back(last, memory_->read(last).front());
   for (const std::string& name : lost) folder_.write_once(name, naming_files_[name]);
   return folder_.read("token") == naming_files_["token"];
+}
+
+bool KeptFolder::has(std::uint64_t index) const {
+  return folder_.has(file_of_entry(index)) || folder_.has(file_of_volume(index / volume_size));
+}
+
+std::uint64_t KeptFolder::put_back(std::uint64_t index, const Entry& entry) {
+  const std::uint64_t volume = index / volume_size;
+  if (entry.kind != Entry::Kind::packed && (volume == 0 || volume >= unbound_)) {
+    files_->offer(index, entry);
+    return index + 1;
+  }
+  bind(volume);
+  return (volume + 1) * volume_size;
+}
+
+void KeptFolder::bind(std::uint64_t volume) {
+  if (folder_.has(file_of_volume(volume))) return;
+  std::vector<Entry> entries;
+  for (std::uint64_t index = volume * volume_size; index < (volume + 1) * volume_size;) {
+    if (index >= length_) return;
+    for (Entry& entry : memory_->read(index))
+      index += entries.emplace_back(std::move(entry)).indices();
+  }
+  files_->bind(volume, pack_commits(std::move(entries)));
+}
+
+void KeptFolder::shorten(Clock::time_point deadline) {
+  for (; (unbound_ + 2) * volume_size <= length_ && Clock::now() < deadline; ++unbound_) {
+    bind(unbound_);
+    bound_at_.push_back(Clock::now());
+  }
+  while (!bound_at_.empty() && Clock::now() - bound_at_.front() >= grace_ &&
+         Clock::now() < deadline) {
+    const std::uint64_t volume = unswept_ / volume_size;
+    const std::uint64_t end = (volume + 1) * volume_size;
+    bind(volume);  // The folder may have lost it since.
+    // An earlier keeper has swept it.
+    if (unswept_ % volume_size == 0 && !folder_.has(file_of_entry(end - 1))) unswept_ = end - 1;
+    files_->sweep(unswept_);
+    if (++unswept_ == end) bound_at_.pop_front();
+  }
 }
 
 /// A backup lacks the newest entries, and a cleaner takes the oldest files, which may be any.
@@ -47,15 +89,15 @@ bool KeptFolder::finds_a_gap() {
   if (length_ == 0) return false;
   for (auto left = std::min(length_.load(), entries_in_a_look); left > 0; --left) {
     inspected_ = (inspected_ + 1) % length_;
-    if (!folder_.has(file_of_entry(inspected_))) return true;
+    if (!has(inspected_)) return true;
   }
-  return !folder_.has(file_of_entry(0)) || !folder_.has(file_of_entry(length_ - 1));
+  return !has(0) || !has(length_ - 1);
 }
 
 /// The log does not say which replacements were spares, which start their ranks in later stages.
 void KeptFolder::mend_a_spares_mark() {
   for (const Entry& entry : memory_->read(scanned_)) {
-    ++scanned_;
+    scanned_ += entry.indices();
     if (entry.kind != Entry::Kind::replace) continue;
     for (const wire::Member& member : entry.members) spares_marks_.try_emplace(member.rank);
   }
@@ -87,10 +129,11 @@ bool KeptFolder::mend(bool is_job_running) {
   for (const auto end = Clock::now() + 100ms; next_ < end_ && Clock::now() < end;) {
     for (const Entry& entry : memory_->read(next_)) {
       if (next_ == end_ || Clock::now() >= end) break;
-      files_->offer(next_, entry);
-      ++next_;
+      next_ = std::min(put_back(next_, entry), end_);
+      if (next_ % volume_size == 0) break;
     }
   }
+  if (next_ == end_) shorten(Clock::now() + 20ms);
   if (is_job_running) mend_a_spares_mark();
   return true;
 }
@@ -99,7 +142,7 @@ void KeptFolder::offer(std::uint64_t index, const Entry& entry) {
   const std::uint64_t length = length_;
   if (index < length) return;
   // This entry would hide the gap from `mend`.
-  if (length > 0 && !folder_.has(file_of_entry(length - 1))) hides_a_gap_ = true;
+  if (length > 0 && !has(length - 1)) hides_a_gap_ = true;
   files_->offer(index, entry);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
@@ -15,29 +16,41 @@ namespace landfall::membership {
 /// Threads may share `read` and `offer`, so a launcher never takes such a loss for the log's end.
 class KeptFolder final : public Storage {
  public:
-  KeptFolder(const std::string& path, std::shared_ptr<Storage> files)
-      : folder_(path), files_(std::move(files)) {}
+  /// An entry's file stays for `grace` after its volume is bound, which must be longer than a
+  /// shared file system may hide a new file.
+  KeptFolder(const std::string& path, std::shared_ptr<Storage> files,
+             Clock::duration grace = std::chrono::minutes(2))
+      : folder_(path), files_(std::move(files)), grace_(grace) {}
 
   std::vector<Entry> read(std::uint64_t from) override;
   void offer(std::uint64_t index, const Entry& entry) override;
 
-  /// Puts back some of what is missing. Returns false, and does nothing, if the folder may be in
-  /// the middle of its removal, or has gone to another job since the first call. The files that
-  /// name the job come back only while that runs, since the user may have cleared them for the
-  /// next.
+  /// Puts back some of what is missing, and binds old volumes. Returns false, and does nothing, if
+  /// the folder may be in the middle of its removal, or has gone to another job since the first
+  /// call. The files that name the job come back only while that runs, since the user may have
+  /// cleared them for the next.
   bool mend(bool is_job_running);
 
  private:
   bool mend_the_name(bool is_job_running);
+  [[nodiscard]] bool has(std::uint64_t index) const;
   bool finds_a_gap();
+  /// Returns the index after what it has written.
+  std::uint64_t put_back(std::uint64_t index, const Entry& entry);
+  void bind(std::uint64_t volume);
+  void shorten(Clock::time_point deadline);
   void mend_a_spares_mark();
 
   bootstrap::PrivateFolder folder_;
   std::shared_ptr<Storage> files_;
+  Clock::duration grace_;
   std::shared_ptr<Storage> memory_ = storage_for_keeper({});
   std::atomic<std::uint64_t> length_ = 0;
   std::atomic<bool> hides_a_gap_ = false;
   std::map<std::string, std::string> naming_files_;
+  std::uint64_t unbound_ = 1;  ///< The first such volume, after the one that is never bound.
+  std::uint64_t unswept_ = volume_size;
+  std::deque<Clock::time_point> bound_at_;  ///< Of the volumes between those two.
   bool was_nameless_ = false;
   std::uint64_t inspected_ = 0;
   /// The entries that have yet to be offered again.

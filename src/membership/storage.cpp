@@ -1,6 +1,9 @@
 #include "membership/storage.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <map>
 #include <mutex>
 #include <set>
 #include <thread>
@@ -21,16 +24,18 @@ using namespace std::chrono_literals;
 /// In a job folder each is a file, and a keeper serves nobody else while it reads them.
 constexpr std::size_t most_entries_in_a_read = 256;
 constexpr std::string_view entry_prefix = "log-";
+constexpr std::string_view volume_prefix = "volume-";
 
-/// Reads entries through `at` until it has none, or one answer would be full.
+/// Reads entries through `at` until it has none, one answer would be full, or the volume ends.
 template <typename At>
 std::vector<Entry> read_some(std::uint64_t from, At at) {
   std::vector<Entry> entries;
   for (std::size_t bytes = 0; bytes < piece_bytes && entries.size() < most_entries_in_a_read;) {
-    std::optional<Entry> entry = at(from + entries.size());
+    std::optional<Entry> entry = at(from);
     if (!entry) break;
     bytes += entry->members.size() * sizeof(wire::Member) + entry->text.size();
-    entries.push_back(std::move(*entry));
+    from += entries.emplace_back(std::move(*entry)).indices();
+    if (from % volume_size == 0) break;
   }
   return entries;
 }
@@ -47,15 +52,28 @@ class FolderStorage final : public Storage {
  public:
   explicit FolderStorage(const std::string& path) : folder_(path) { folder_.claim(); }
 
+  /// A slow writer may fill an index again whose file has been swept away. So the volume is looked
+  /// for last, and overrules the files.
   std::vector<Entry> read(std::uint64_t from) override {
-    return read_some(from, [this](std::uint64_t index) -> std::optional<Entry> {
-      const auto bytes = folder_.read(file_of_entry(index));
-      if (!bytes || is_blank(*bytes)) return std::nullopt;
-      const std::string path = folder_.path() + '/' + file_of_entry(index);
-      std::vector<Entry> entries = decode(*bytes, path);
-      if (entries.size() != 1) bootstrap::give_up("the job's log is damaged, in {}", path);
-      return std::move(entries.front());
-    });
+    std::vector<Entry> entries = read_files(from);
+    const std::string name = file_of_volume(from / volume_size);
+    const auto bytes = from < volume_size ? std::nullopt : folder_.read(name);
+    if (!bytes) return entries;
+    const std::string path = folder_.path() + '/' + name;
+    entries = decode(*bytes, path);
+    if (skip(entries, volume_size - 1).size() != 1 || !skip(entries, volume_size).empty())
+      bootstrap::give_up("the job's log is damaged, in {}", path);
+    return skip(std::move(entries), from % volume_size);
+  }
+
+  void bind(std::uint64_t volume, const std::vector<Entry>& entries) override {
+    std::string bytes;
+    for (const Entry& entry : entries) bytes += encode(entry);
+    folder_.write_once(file_of_volume(volume), bytes);
+  }
+
+  void sweep(std::uint64_t index) override {
+    ::unlink((folder_.path() + '/' + file_of_entry(index)).c_str());
   }
 
   void offer(std::uint64_t index, const Entry& entry) override {
@@ -71,6 +89,18 @@ class FolderStorage final : public Storage {
   }
 
  private:
+  [[nodiscard]] std::vector<Entry> read_files(std::uint64_t from) const {
+    return read_some(from, [this](std::uint64_t index) -> std::optional<Entry> {
+      const auto bytes = folder_.read(file_of_entry(index));
+      if (!bytes || is_blank(*bytes)) return std::nullopt;
+      const std::string path = folder_.path() + '/' + file_of_entry(index);
+      std::vector<Entry> entries = decode(*bytes, path);
+      if (entries.size() != 1 || entries[0].indices() != 1)
+        bootstrap::give_up("the job's log is damaged, in {}", path);
+      return std::move(entries.front());
+    });
+  }
+
   /// Removing it would let a slower writer remove the new entry too. So the writers first agree on
   /// one under another name, and each then writes those same bytes.
   void replace_blank(const std::string& name, const std::string& bytes) const {
@@ -86,19 +116,36 @@ class MemoryStorage final : public Storage {
  public:
   std::vector<Entry> read(std::uint64_t from) override {
     const std::scoped_lock lock(mutex_);
-    return read_some(from, [this](std::uint64_t index) {
-      return index < entries_.size() ? std::optional(entries_[index]) : std::nullopt;
+    return read_some(from, [this](std::uint64_t index) -> std::optional<Entry> {
+      if (index >= length_) return std::nullopt;
+      const auto& [first, entry] = *std::prev(entries_.upper_bound(index));
+      return skip({entry}, index - first).front();
     });
   }
 
   void offer(std::uint64_t index, const Entry& entry) override {
     const std::scoped_lock lock(mutex_);
-    if (index == entries_.size()) entries_.push_back(entry);
+    if (index != length_) return;
+    entries_.emplace(index, entry);
+    length_ += entry.indices();
+    if (length_ % volume_size == 0 && length_ >= 3 * volume_size) pack(length_ - 2 * volume_size);
   }
 
  private:
+  void pack(std::uint64_t first) {
+    std::vector<Entry> volume;
+    const auto end = entries_.lower_bound(first + volume_size);
+    for (auto each = entries_.lower_bound(first); each != end; each = entries_.erase(each))
+      volume.push_back(std::move(each->second));
+    for (Entry& entry : pack_commits(std::move(volume))) {
+      const std::uint64_t index = std::exchange(first, first + entry.indices());
+      entries_.emplace(index, std::move(entry));
+    }
+  }
+
   std::mutex mutex_;
-  std::vector<Entry> entries_;
+  std::map<std::uint64_t, Entry> entries_;  ///< By index.
+  std::uint64_t length_ = 0;
 };
 
 class RemoteStorage final : public Storage {
@@ -206,10 +253,14 @@ class GuardedFolder final : public Storage {
   [[nodiscard]] std::uint64_t length_by_names() const {
     std::set<std::uint64_t, std::greater<>> indices;
     for (const std::string& name : folder_.names()) {
-      if (!name.starts_with(entry_prefix)) continue;
-      if (const auto index =
-              bootstrap::parse_number<std::uint64_t>(name.substr(entry_prefix.size())))
-        indices.insert(*index);
+      const auto number_after = [&name](std::string_view prefix) {
+        return name.starts_with(prefix)
+                   ? bootstrap::parse_number<std::uint64_t>(name.substr(prefix.size()))
+                   : std::nullopt;
+      };
+      if (const auto index = number_after(entry_prefix)) indices.insert(*index);
+      if (const auto volume = number_after(volume_prefix))
+        indices.insert((*volume + 1) * volume_size - 1);
     }
     // A blank entry at the end may be one that nobody has read, and that will never come back.
     for (const std::uint64_t index : indices) {
@@ -257,6 +308,10 @@ class GuardedFolder final : public Storage {
 }  // namespace
 
 std::string file_of_entry(std::uint64_t index) { return fmt::format("{}{}", entry_prefix, index); }
+
+std::string file_of_volume(std::uint64_t volume) {
+  return fmt::format("{}{}", volume_prefix, volume);
+}
 
 std::string name_the_unheard(Storage& storage, const wire::Run& run) try {
   std::set<Rank> ranks;

@@ -25,6 +25,10 @@ class Storage {
   virtual std::vector<Entry> read(std::uint64_t from) = 0;
   /// Stores `entry`, unless the index is taken. Only `read` shows whether it was.
   virtual void offer(std::uint64_t index, const Entry& entry) = 0;
+  /// From now on, these stand for all that volume's entries, which `pack_commits` has made them of.
+  virtual void bind(std::uint64_t /*volume*/, const std::vector<Entry>&) {}
+  /// Frees what that index took, once its volume is bound.
+  virtual void sweep(std::uint64_t /*index*/) {}
   /// If not, a writer must ask the ranks whether this is an old copy.
   [[nodiscard]] virtual bool names_a_keeper() const { return true; }
   /// Tells the keeper, if there is one.
@@ -74,9 +78,10 @@ class KeeperRestarted : public Exception {
   wire::Endpoint at;  ///< Where the new one listens, if that is known.
 };
 
-/// Its name in a job folder.
+/// Their names in a job folder.
 std::string file_of_entry(std::uint64_t index);
-/// A file for each entry, in a job folder. Threads may share it.
+std::string file_of_volume(std::uint64_t volume);
+/// A file for each entry, or for each old volume, in a job folder. Threads may share it.
 std::shared_ptr<Storage> storage_in_folder(const std::string& path);
 /// The job folder if there is one, and otherwise this process's memory. Threads may share it.
 std::shared_ptr<Storage> storage_for_keeper(const Options& options);

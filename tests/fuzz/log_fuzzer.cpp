@@ -16,7 +16,12 @@ void read_log(std::string_view bytes) try {
     history.apply(entry);
     written += encode(entry);
   }
-  if (written != bytes) std::abort();
+  // An earlier version is written as the present one.
+  if (written.size() != bytes.size()) std::abort();
+  std::string again;
+  for (const membership::Entry& entry : membership::decode(written, "a copy"))
+    again += encode(entry);
+  if (again != written) std::abort();
   for (const membership::Job& job : history.jobs()) {
     if (job.places().size() != job.size()) std::abort();
   }

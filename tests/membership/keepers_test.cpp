@@ -689,6 +689,46 @@ TEST_F(Keepers, LearnALongLogInSmallPiecesFromOneRankAtATime) {
   EXPECT_EQ(last_commit(0), 100U);
 }
 
+TEST_F(Keepers, AndRanksForgetSupersededCommitsAndStillCatchUp) {
+  Desk& first = start_job(3);
+  const auto commit_up_to = [&](std::uint64_t from, std::uint64_t last, const Ranks& heard) {
+    for (std::uint64_t number = from; number <= last; ++number) {
+      ASSERT_TRUE(offer(first, {Kind::commit, {process(2)}, number, std::string(1000, 'x')}));
+      if (number % 50 == 0) run(first, heard, 100ms);
+    }
+  };
+  commit_up_to(1, 500, all);
+  // Rank 2's copy then ends among commits that the others drop, and so does this keeper's.
+  Desk& old = start_keeper();
+  run(old, all);
+  run(first, all);
+  commit_up_to(501, 5000, {0, 1});
+  EXPECT_LT(members[0].follower.job().transcript().bytes_from(1, SIZE_MAX).size(), 300'000U);
+
+  for (Desk* const next : {&old, &start_keeper()}) {
+    const std::uint64_t view = members[0].follower.taken_view();
+    EXPECT_EQ(next_view(*next, all), view + 1);
+    for (const Rank rank : all) EXPECT_EQ(last_commit(rank), 5000U);
+  }
+  EXPECT_EQ(members[2].follower.fate_of({1, 700}), Fate::entered);
+  EXPECT_EQ(members[2].follower.fate_of({1, 5001}), Fate::too_late);
+}
+
+TEST_F(Keepers, TakeNoCopyThatDiffersBeforeItsDroppedCommits) {
+  Desk& first = start_job(3);
+  Desk& rival = start_keeper(2);
+  ASSERT_EQ(next_view(first, {0, 1}), 2U);
+  for (std::uint64_t number = 1; number <= 1000; ++number) {
+    for (Desk* const desk : {&first, &rival}) {
+      desk->log().storage().offer(desk->log().length(), {Kind::commit, {process(0)}, number});
+      desk->decide(now);
+    }
+    if (number == 100) run(first, {0, 1});
+  }
+  EXPECT_TRUE(std::holds_alternative<reply::Mismatch>(
+      rival.answer(members[0].follower.call_with({}), now)));
+}
+
 /// Release 0.4 wrote these files, in a job of three ranks. They have every kind of entry.
 TEST(StoredLog, OfVersion1OpensWhole) {
   const test::TemporaryFolder folder;

@@ -111,7 +111,7 @@ TEST_F(Suspicions, CountOneFaultOnceAndEndAtACommit) {
   EXPECT_THAT(retired_after(6s, 0, 1), IsEmpty());
 }
 
-TEST(LogFormat, Version2StaysAsItIsAndVersion1ReadsAsTheSameEntry) {
+TEST(LogFormat, Version3StaysAsItIsAndEarlierOnesReadAsTheSameEntry) {
   const auto stored = [](const std::string& version, const std::string& checksum) {
     return absl::HexStringToBytes(
         "4c464c47" + version +
@@ -121,12 +121,13 @@ TEST(LogFormat, Version2StaysAsItIsAndVersion1ReadsAsTheSameEntry) {
         "776879" +
         checksum);
   };
-  const std::string first = stored("0100", "788d2159");
-  const std::string second = stored("0200", "01b9fc4d");
+  const std::string third = stored("0300", "d6aab741");
   const Entry entry{Kind::replace, {process(2, 1)}, 7, "why"};
-  EXPECT_EQ(absl::BytesToHexString(encode(entry)), absl::BytesToHexString(second));
-  EXPECT_EQ(encode(decode(first + second, "here").at(1)), second);
-  EXPECT_EQ(encode(decode(second + first, "here").at(1)), second);
+  EXPECT_EQ(absl::BytesToHexString(encode(entry)), absl::BytesToHexString(third));
+  for (const std::string& earlier : {stored("0100", "788d2159"), stored("0200", "01b9fc4d")}) {
+    EXPECT_EQ(encode(decode(earlier + third, "here").at(1)), third);
+    EXPECT_EQ(encode(decode(third + earlier, "here").at(1)), third);
+  }
 }
 
 TEST(LogFormat, RefusesAnyDamageAndNamesAnotherVersion) {
@@ -168,6 +169,42 @@ TEST(Decisions, AreNoneThatTheLogWouldIgnore) {
   storage->offer(1, {Kind::found, founders()});
   desk.decide({});
   EXPECT_EQ(desk.log().length(), 2);
+}
+
+TEST(LogInAFolder, KeepsNoFileForOldCommitsAndLetsNobodyWriteThere) {
+  const test::TemporaryFolder folder;
+  const bootstrap::PrivateFolder files(folder.path());
+  files.write("token", "first");
+  const auto kept = std::make_shared<KeptFolder>(folder.path(), storage_in_folder(folder.path()),
+                                                 Clock::duration{});
+  Log log(kept);
+  Log slow(storage_in_folder(folder.path()));
+  const wire::Member founder = founders().front();
+  kept->offer(0, {Kind::found, founders()});
+  for (std::uint64_t index = 1; log.refresh() && index < 5 * volume_size; ++index) {
+    kept->offer(index, {index == 1500 ? Kind::view : Kind::commit, {founder}, index, "note"});
+    if (index == 2500) slow.refresh();
+  }
+  const auto expect_all = [&] {
+    for (int look = 0; look < 1000; ++look) kept->mend(true);
+    EXPECT_EQ(files.names().size(), 2 * volume_size + 4);
+    Log fresh(storage_in_folder(folder.path()));
+    fresh.refresh();
+    ASSERT_EQ(fresh.length(), 5 * volume_size);
+    const Job& job = fresh.jobs().at(0);
+    EXPECT_EQ(job.view().checkpoint.value().number, 1499U);
+    EXPECT_EQ(job.checkpoint().value().number, 5 * volume_size - 1);
+    EXPECT_EQ(job.transcript().digest(fresh.length()),
+              log.jobs().at(0).transcript().digest(log.length()));
+  };
+  expect_all();
+  remove(folder.path() / "volume-2");
+  expect_all();
+
+  slow.storage().offer(slow.length(), {Kind::retire, {founder}});
+  slow.refresh();
+  EXPECT_EQ(slow.length(), log.length());
+  EXPECT_TRUE(slow.jobs().at(0).holds(founder));
 }
 
 TEST(LogInAFolder, GetsBackWhatItLosesUnlessAnotherJobHasIt) {

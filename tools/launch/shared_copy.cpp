@@ -1,5 +1,7 @@
 #include "launch/shared_copy.hpp"
 
+#include <filesystem>
+
 #include "bootstrap/directory/private_folder.hpp"
 
 namespace landfall::launch {
@@ -18,13 +20,26 @@ class SharedCopy final : public membership::Storage {
     std::vector<Entry> entries = recall(from);
     if (!entries.empty()) return entries;
     entries = files_->read(from);
-    for (const Entry& entry : entries) remember(from++, entry);
+    for (const Entry& entry : entries) {
+      if (entry.kind != Entry::Kind::packed) remember(from, entry);
+      from += entry.indices();
+    }
     return entries;
   }
 
   void offer(std::uint64_t index, const Entry& entry) override {
     const std::vector<Entry> known = recall(index);
     files_->offer(index, known.empty() ? entry : known.front());
+  }
+
+  void bind(std::uint64_t volume, const std::vector<Entry>& entries) override {
+    files_->bind(volume, entries);
+  }
+
+  void sweep(std::uint64_t index) override {
+    files_->sweep(index);
+    std::error_code ignored;
+    std::filesystem::remove(copy_.path() + '/' + membership::file_of_entry(index), ignored);
   }
 
  private:
