@@ -95,30 +95,31 @@ Reply Desk::take(request::Report report, Clock::time_point now) {
     return reply::Mismatch{identity_, own.length(), own.digest(own.length()),
                            other->mandate.word()};
   }
+  bool is_pledge = false;
   if (seat->arbiter.job().holds(sender)) {
     strangers_since_.reset();
     // The spares of an earlier keeper need a moment to find this one.
     if (!seat->mandate.is_sure()) has_spares_until_ = now + time_for_a_spare;
-    const bool is_pledge = watching(seat->mandate, [&] {
+    is_pledge = watching(seat->mandate, [&] {
       return seat->mandate.take(sender, report.length, report.report, now);
     });
     if (is_pledge && report.report.uses_views)
       seat->arbiter.take(sender, std::move(report.report), now);
   }
-  return update_for(report, *seat, now);
+  reply::Update update = update_for(report, *seat);
+  const auto since = seat->mandate.answered_since();
+  if (is_pledge && since && now - *since < 24h)
+    update.age_of_majority_ms = (now - *since) / 1ms + 1;
+  return update;
 }
 
-reply::Update Desk::update_for(const request::Report& report, const Seat& seat,
-                               Clock::time_point now) const {
+reply::Update Desk::update_for(const request::Report& report, const Seat& seat) const {
   const Job& job = seat.arbiter.job();
   reply::Update update{.keeper = identity_,
                        .word = seat.mandate.word(),
                        .following = seat.mandate.following(),
                        .entries = job.transcript().bytes_from(report.length)};
   if (seat.arbiter.is_view_over()) update.ended_view = job.view().number;
-  const auto since = seat.mandate.answered_since();
-  if (since && now - *since < 24h && job.holds(report.sender))
-    update.age_of_majority_ms = (now - *since) / 1ms + 1;
   if (seat.mandate.is_sure() && seat.arbiter.is_stuck())
     update.word.standing = wire::KeepersWord::Standing::cut_off;
   update.word.round = seat.arbiter.round();

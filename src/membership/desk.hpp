@@ -75,8 +75,7 @@ class Desk {
   Reply take(const request::Census& census, Clock::time_point now);
   /// That is about the line, and so for the switchboard.
   static Reply take(const request::Vigil&, Clock::time_point) { return reply::Receipt{true}; }
-  reply::Update update_for(const request::Report& report, const Seat& seat,
-                           Clock::time_point now) const;
+  [[nodiscard]] reply::Update update_for(const request::Report& report, const Seat& seat) const;
   void note_stranger(Clock::time_point now);
   void take_offer(const Entry& entry, Clock::time_point now);
   bool store(const Entry& entry);

@@ -11,7 +11,7 @@ wire::Majority count_side(const Job& job, absl::FunctionRef<Stance(const wire::M
                           Whereabouts whereabouts) {
   using Kind = Stance::Kind;
   std::vector<bool> may_run_apart(job.size());
-  for (const auto& [process, view] : job.unwitnessed()) {
+  for (const auto& [process, view, known] : job.unwitnessed()) {
     if (view == job.view().number && stance_of(process).kind != Kind::ended)
       may_run_apart[process.rank] = true;
   }

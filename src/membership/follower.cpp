@@ -19,7 +19,7 @@ wire::ViewReport Follower::blank_report() const {
 Request Follower::call_with(wire::ViewReport report) {
   const Transcript& copy = job_.transcript();
   if (const auto length = keepers_length_) {
-    return request::Restore{self_.run, *length, copy.digest(*length),
+    return request::Restore{self_.run, *length, keepers_digest_,
                             may_bring_ ? copy.bytes_from(*length) : ""};
   }
   report.keeper = keeper_;
@@ -46,6 +46,7 @@ Follower::Answer Follower::take_refusal(const reply::Mismatch& answer) {
   const Transcript& copy = job_.transcript();
   if (answer.length < copy.length() && copy.begins_with(answer.length, answer.digest)) {
     keepers_length_ = answer.length;
+    keepers_digest_ = answer.digest;
     owes_a_report_ = true;
     return Answer::behind;
   }

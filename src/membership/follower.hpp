@@ -63,6 +63,7 @@ class Follower {
   Job settled_;  ///< As far as a keeper has called it so.
   std::uint64_t settled_length_ = 1;
   std::optional<std::uint64_t> keepers_length_;  ///< Set while the keeper is behind.
+  std::uint64_t keepers_digest_ = 0;
   bool may_bring_ = false;    ///< It has said that this rank is to bring what it lacks.
   std::uint64_t keeper_ = 0;  ///< The one to which this process is pledged.
   wire::KeepersWord word_;

@@ -22,7 +22,7 @@ void Job::follow(const Entry& entry) {
 }
 
 void Job::begin_view(std::uint64_t number) {
-  view_ = {number, places(), endings_, checkpoint_};
+  view_ = {number, places(), endings_, checkpoint_, changes()};
   if (!is_done()) workers_ = view_.places;
   std::erase_if(unwitnessed_, [this](const Ousted& each) { return is_held(each.process.rank); });
 }
@@ -53,7 +53,10 @@ void Job::apply(Entry::Kind kind, const wire::Member& member) {
     if (present.is_vacancy() || !has_finished_[member.rank]) ++forced_endings_;
   }
   if (kind == Entry::Kind::replace) replacements_.insert(member.life);
-  if (is_held(member.rank)) unwitnessed_.push_back({present, view_.number});
+  if (is_held(member.rank)) {
+    unwitnessed_.push_back(
+        {present, view_.number, is_in_view(present) ? std::optional(view_.changes) : std::nullopt});
+  }
   changes_.push_back({is_held(member.rank) ? present : wire::Member{}, next});
   present = next;
   changed_at_[member.rank] = changes();

@@ -23,12 +23,15 @@ struct ViewStart {
   Roster places{};           ///< As `Job::places` gave them.
   std::uint64_t endings = 0;
   std::optional<Checkpoint> checkpoint{};
+  std::uint64_t changes = 0;
 };
 
 /// A process that the log has ended while it may have been running.
 struct Ousted {
   wire::Member process;
   std::uint64_t view = 0;  ///< The newest at that time.
+  /// It has heard of so many changes, if it was a member of that view.
+  std::optional<std::uint64_t> known_changes{};
 };
 
 /// One change of a rank's holder. Either may be a vacancy.

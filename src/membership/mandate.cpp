@@ -32,6 +32,7 @@ bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire:
     // That keeper may have taken over, so this one must win the ranks anew.
     term_ = report.term + 1;
     is_sure_ = is_launchers_;
+    sure_since_ = now;
     pledges_.clear();
     joining_.clear();
     next_count_ = {};
@@ -45,7 +46,7 @@ bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire:
   pledge = {length,          report.changes,       now,
             pledge.heard_at, report.call_ms * 1ms, report.knows_a_sure_keeper};
   if (alone_since_ && !is_own_(sender.endpoint.address)) alone_since_.reset();
-  longest_outage_ = std::max<Clock::duration>(longest_outage_, report.peer_timeout_ms * 5ms);
+  longest_timeout_ = std::max<Clock::duration>(longest_timeout_, report.peer_timeout_ms * 1ms);
   for (const Rank rank : report.closed.ranks()) {
     if (job_.is_held_since(rank, report.changes)) ended_.insert(job_.roster()[rank].life);
   }
@@ -117,7 +118,7 @@ bool Mandate::hears_a_majority(Clock::time_point since, const Lives& going) cons
 /// A job's first keeper needs every holder, since a writer to a folder that names no keeper asks
 /// only one whether it has had any. And each side of a cut may have ended the other's processes in
 /// such a folder of its own, so a tie goes to the lowest rank, if no other keeper has its vote.
-void Mandate::take_over() {
+void Mandate::take_over(Clock::time_point now) {
   const auto vote = [this](const wire::Member& process) {
     // A rank that has yet to hear who the holders are could vote for others at the next keeper.
     return vote_of(process, [this](const Pledge& own) { return own.changes == job_.changes(); });
@@ -136,6 +137,7 @@ void Mandate::take_over() {
   is_sure_ = (!is_first || missing.empty()) &&
              carries(job_, backed_, job_.changes(), vote, wins_a_tie ? Tie::wins : Tie::loses);
   follows_a_sure_keeper_ |= is_sure_;
+  sure_since_ = now;
   if (is_sure_) next_count_ = {};
 }
 
@@ -167,7 +169,7 @@ void Mandate::settle() {
 }
 
 void Mandate::review(Clock::time_point now) {
-  if (!is_sure_) take_over();
+  if (!is_sure_) take_over(now);
   if (is_sure_) back();
   settle();
   if (now >= next_count_) count_answers(now);
@@ -186,7 +188,8 @@ bool Mandate::awaits_an_outages_end(Clock::time_point now) {
   }
   if (others.size() < 2 || elsewhere_over_here < 0) return false;
   alone_since_ = alone_since_.value_or(now);
-  return now - *alone_since_ < longest_outage_;
+  // As long as a launcher waits for a silent host.
+  return now - *alone_since_ < 5 * std::max<Clock::duration>(longest_timeout_, 6s);
 }
 
 Stance::Kind Mandate::stance_of(const wire::Member& process, Clock::time_point now) const {
@@ -323,8 +326,15 @@ std::vector<wire::Member> Mandate::doubts(Clock::time_point now) const {
 }
 
 Backing Mandate::backing(Clock::time_point now) const {
-  if (is_launchers_) return {};
+  const Clock::time_point lease_ago = now - longest_timeout_ * 4 / 3;
   Backing backing;
+  backing.are_the_ousted_silent =
+      is_sure_ && sure_since_ < lease_ago &&
+      std::ranges::none_of(job_.unwitnessed(), [&](const Ousted& ousted) {
+        const Pledge* const pledge = pledge_of(ousted.process);
+        return pledge != nullptr && pledge->heard_at > lease_ago;
+      });
+  if (is_launchers_) return backing;
   if (!was_unkept_) backing.changes = is_sure_ ? backed_ : 0;
   for (const wire::Member& holder : job_.holders()) {
     backing.dead_holders += is_dead(holder) ? 1 : 0;

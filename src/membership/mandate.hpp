@@ -109,7 +109,7 @@ class Mandate {
                                        Clock::time_point now) const;
   bool awaits_an_outages_end(Clock::time_point now);
   bool is_unkept(Clock::time_point now);
-  void take_over();
+  void take_over(Clock::time_point now);
   void back();
   void settle();
   void count_answers(Clock::time_point now);
@@ -135,8 +135,8 @@ class Mandate {
   Clock::time_point doubts_until_{};
   std::optional<Clock::time_point> all_reached_at_;
   std::optional<Clock::time_point> alone_since_;
-  /// As long as a launcher waits for a silent host.
-  Clock::duration longest_outage_ = std::chrono::seconds(30);
+  Clock::duration longest_timeout_{};
+  Clock::time_point sure_since_{};
   bool was_unkept_ = false;  ///< At the last entry that was offered.
   // By life.
   absl::flat_hash_map<std::uint64_t, Pledge> pledges_;

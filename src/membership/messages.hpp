@@ -26,9 +26,11 @@ struct Backing {
   std::vector<wire::Member> unheard{};  ///< The processes whose word the keeper lacks.
   std::uint64_t dead_holders = 0;       ///< How many it can do without.
   std::uint64_t following = 0;
+  /// No keeper has given a lease that still lasts to a process which the log has ousted.
+  bool are_the_ousted_silent = false;
 
   static auto fields(auto& m) {
-    return std::tie(m.changes, m.unheard, m.dead_holders, m.following);
+    return std::tie(m.changes, m.unheard, m.dead_holders, m.following, m.are_the_ousted_silent);
   }
 };
 
@@ -63,7 +65,7 @@ struct Update {
   std::uint64_t keeper = 0;  ///< Its identity.
   wire::KeepersWord word{};
   std::uint64_t ended_view = 0;  ///< The newest view, if that is over.
-  /// How long ago a majority was last known to follow the keeper. Only a holder is told.
+  /// How long ago a majority was last known to follow the keeper. Only a pledged holder is told.
   std::optional<std::uint32_t> age_of_majority_ms{};
   std::uint64_t following = 0;
   std::string entries{};  ///< The next that the rank lacks.

@@ -98,7 +98,7 @@ void enter(Joiner& joiner, Log& log, const Job& job, bool was_vacant) {
   const auto predecessor = [&]() -> Roster {
     const wire::Member& present = job.roster()[self.rank];
     if (job.is_held(self.rank)) return {present};
-    for (const auto& [process, view] : job.unwitnessed()) {
+    for (const auto& [process, view, known] : job.unwitnessed()) {
       if (process.rank == self.rank && process.generation == present.generation) return {process};
     }
     return {};
@@ -122,10 +122,11 @@ void enter(Joiner& joiner, Log& log, const Job& job, bool was_vacant) {
 
 /// A keeper may have been replaced without knowing it. Its entry then counts for nothing, and this
 /// process must not fence anybody out on the strength of it.
-void await_backing(Joiner& joiner, Log& log, const Job& job) {
+Backing await_backing(Joiner& joiner, Log& log, const Job& job) {
   const std::uint64_t change = job.changed_at(joiner.self.rank);
+  Backing backing;
   insist(joiner, [&] {
-    for (Clock::duration pause = 2ms; log.storage().backing(job.run()).changes < change;
+    for (Clock::duration pause = 2ms; (backing = log.storage().backing(job.run())).changes < change;
          pause *= 2) {
       log.refresh();
       refuse_if_aborted(log);
@@ -134,13 +135,17 @@ void await_backing(Joiner& joiner, Log& log, const Job& job) {
       joiner.rpc.wait_for(pause);
     }
   });
+  return backing;
 }
 
 /// Makes the calls of a `RollCall`, and keeps it up with the log.
 class Takeover {
  public:
-  Takeover(Joiner& joiner, Log& log, const Job& job)
-      : joiner_(joiner), log_(log), job_(job), roll_(job, joiner.self) {
+  Takeover(Joiner& joiner, Log& log, const Job& job, const Backing& backing = {})
+      : joiner_(joiner),
+        log_(log),
+        job_(job),
+        roll_(job, joiner.self, backing.are_the_ousted_silent) {
     joiner.rpc.serve(
         joiner.listeners,
         [this](const wire::Greeting& greeting) {
@@ -337,8 +342,7 @@ Roster replace(Joiner& joiner, Log& log, const Job& job) try {
     Takeover(joiner, log, job).find_a_witness();
   }
   enter(joiner, log, job, is_vacant);
-  await_backing(joiner, log, job);
-  Takeover(joiner, log, job).run();
+  Takeover(joiner, log, job, await_backing(joiner, log, job)).run();
   return job.roster();
 } catch (const EntryRefused&) {
   give_up(

@@ -1,6 +1,7 @@
 #include "membership/roll_call.hpp"
 
 #include <algorithm>
+#include <bit>
 
 namespace landfall::membership {
 namespace {
@@ -31,13 +32,28 @@ wire::Letter make_fence(const wire::Member& sender, Rank target, Rank job_size,
   return fence;
 }
 
-RollCall::RollCall(const Job& job, const wire::Member& self)
-    : job_(job),
-      self_(self),
-
-      holders_(job.size()),
-      informant_(self.rank) {
+RollCall::RollCall(const Job& job, const wire::Member& self, bool are_the_ousted_silent)
+    : job_(job), self_(self), holders_(job.size()), informant_(self.rank) {
   follow_log();
+  std::uint64_t known = job.changes();
+  for (const Ousted& ousted : job.unwitnessed()) {
+    if (!ousted.known_changes) return;
+    known = std::min(known, *ousted.known_changes);
+  }
+  // A lease takes over half of the ranks, and so some of these, which all have to answer.
+  Rank known_holders = 0;
+  for (Rank rank = 0; rank < job.size(); ++rank)
+    known_holders += job.is_held_since(rank, known) ? 1 : 0;
+  counts_from_silence_ = are_the_ousted_silent && 2 * known_holders >= job.size();
+}
+
+void RollCall::stop_counting_from_silence() {
+  if (!std::exchange(counts_from_silence_, false) || bound_of_doubt_ == 0) return;
+  for (const wire::Member& holder : job_.holders()) {
+    if (holder.rank == self_.rank || holders_[holder.rank].has_closed) continue;
+    missing_.insert(holder.rank);
+    schedule(holder.rank, {});
+  }
 }
 
 /// Of two that were ousted between different views, one rejects the other. And one whose
@@ -57,7 +73,8 @@ std::uint32_t RollCall::find_bound_of_doubt() const {
 
 wire::Letter RollCall::fence_for(Rank rank) const {
   wire::Letter fence = make_fence(self_, rank, job_.size(), vacancies_);
-  fence.greeting.session = bound_of_doubt_;
+  fence.greeting.session =
+      std::bit_cast<std::uint64_t>(wire::Doubt{bound_of_doubt_, counts_from_silence_ ? 1U : 0U});
   return fence;
 }
 
@@ -94,6 +111,9 @@ void RollCall::follow_log() {
     }
   }
   bound_of_doubt_ = find_bound_of_doubt();
+  const auto changes = job_.changes_since(std::exchange(changes_, job_.changes()));
+  const auto ends_a_process = [](const Change& change) { return !change.gone.is_vacancy(); };
+  if (std::ranges::any_of(changes, ends_a_process)) stop_counting_from_silence();
 }
 
 void RollCall::schedule(Rank rank, Clock::time_point at) {
@@ -120,6 +140,7 @@ std::vector<wire::Member> RollCall::next_calls(Clock::time_point now, std::size_
     const Rank rank = due_.extract(due_.begin()).value().second;
     if (job_.is_held(rank) && !holders_[rank].has_closed) calls.push_back(job_.roster()[rank]);
     holders_[rank].asked_bound = bound_of_doubt_;
+    holders_[rank].was_asked_from_silence = counts_from_silence_;
   }
   return calls;
 }
@@ -194,7 +215,8 @@ void RollCall::take_answer(Rank rank, const wire::Letter& answer) {
   holders_[rank].problem = holders_[rank].is_running ? "" : "it is still joining";
   // An answer to an earlier fence is about no lease.
   if (bound_of_doubt_ == 0 || !holders_[rank].is_running ||
-      (greeting.target_life == 0 && holders_[rank].asked_bound >= bound_of_doubt_))
+      (greeting.target_life == 0 && holders_[rank].asked_bound >= bound_of_doubt_ &&
+       holders_[rank].was_asked_from_silence == counts_from_silence_))
     return;
   missing_.insert(rank);
   holders_[rank].problem =
@@ -206,6 +228,7 @@ void RollCall::note_closed(const wire::Member& member) {
   holders_[member.rank].has_closed = true;
   holders_[member.rank].is_running = false;
   missing_.erase(member.rank);
+  if (job_.is_held(member.rank)) stop_counting_from_silence();
 }
 
 wire::Letter RollCall::answer(const wire::Greeting& greeting) const {

@@ -25,8 +25,9 @@ wire::Letter make_fence(const wire::Member& sender, Rank target, Rank job_size,
 /// that.
 class RollCall {
  public:
-  /// `job` names `self` or the vacancy behind it, and must outlive this object.
-  RollCall(const Job& job, const wire::Member& self);
+  /// `job` names `self` or the vacancy behind it, and must outlive this object. The last is
+  /// the keeper's word, as in `Backing`.
+  RollCall(const Job& job, const wire::Member& self, bool are_the_ousted_silent = false);
 
   /// Call it whenever the job has changed. If more processes have ended, all must answer again.
   void follow_log();
@@ -72,11 +73,14 @@ class RollCall {
     Clock::duration pause{};    ///< Before the next call.
     unsigned calls = 0;
     std::uint32_t asked_bound = 0;  ///< The `bound_of_doubt_` in its last fence.
+    bool was_asked_from_silence = false;
     std::string problem{};
   };
 
   void take_answer(Rank rank, const wire::Letter& answer);
   [[nodiscard]] std::uint32_t find_bound_of_doubt() const;
+  /// All must then answer again.
+  void stop_counting_from_silence();
   void note_closed(const wire::Member& member);
   void schedule(Rank rank, Clock::time_point at);
   [[nodiscard]] Clock::duration longest_pause() const;
@@ -84,6 +88,7 @@ class RollCall {
   const Job& job_;
   wire::Member self_;
   std::vector<wire::Member> vacancies_;
+  std::uint64_t changes_ = 0;
   std::uint64_t endings_ = 0;
   std::uint64_t forced_endings_ = 0;
   std::vector<Holder> holders_;
@@ -95,6 +100,7 @@ class RollCall {
   bool is_outdated_ = false;
   /// This rank's processes before that generation may still have company.
   std::uint32_t bound_of_doubt_ = 0;
+  bool counts_from_silence_ = false;
   std::optional<wire::Letter> witness_;
   std::uint64_t revoked_channels_ = 0;
 };

@@ -101,6 +101,13 @@ enum class FenceRequest : std::uint8_t {
   question,      ///< The sender wants only the answer, and ends no process of its own rank.
 };
 
+/// The `session` of a replacement's fence, which asks for how long old processes may have a lease.
+struct Doubt {
+  std::uint32_t bound = 0;  ///< It concerns those of the sender's rank before this generation.
+  /// They have had none from a keeper lately, and are too few to have one without those who answer.
+  std::uint32_t have_only_the_ranks = 0;
+};
+
 /// For `bulk`, `is_retry` says in these units how long the last connection was silent.
 inline constexpr std::chrono::milliseconds retry_unit{100};
 

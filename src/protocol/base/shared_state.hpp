@@ -9,6 +9,9 @@
 
 namespace landfall::protocol {
 
+/// A heartbeat proves nothing later than this after its writer last heard from its reader.
+constexpr Duration longest_hold(Duration longest_timeout) { return longest_timeout / 4; }
+
 /// All that the control loop and the health loop share. For the rest they pass each other commands.
 struct SharedState {
   explicit SharedState(Rank size) : has_health_link(size) {}
@@ -21,6 +24,8 @@ struct SharedState {
   std::atomic<Duration> round_trip{};
   /// The longest `peer_timeout` in the job, as far as heartbeats show.
   std::atomic<Duration> longest_timeout{};
+  /// When this rank last had any word from a process that it now knows to be replaced or retired.
+  std::atomic<Time> heard_the_ended_at{};
   /// When the Engine's turn began, or `never` between turns. A process counts as running only up to
   /// then, so one whose control thread is stuck for good is lost, and its peers do not hang.
   std::atomic<Time> turn_began{never};

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "protocol/base/shared_state.hpp"
+
 namespace landfall::protocol {
 namespace {
 
@@ -175,7 +177,10 @@ bool Gossip::read_heartbeat(Conversation& conversation, std::span<const std::byt
   std::vector<Time>& unechoed = conversation.unechoed_stamps;
   unechoed.erase(unechoed.begin(), std::ranges::upper_bound(unechoed, echoed));
   // A peer that is heard but hears nothing is cut off too, so its word must not count for long.
-  const Time dated = unechoed.empty() ? written : std::min(written, unechoed.front());
+  // That holds for a reader which was stopped too, since `Endings` relies on it.
+  const Time asked = heartbeat.echo_ns == 0 ? written : echoed;
+  const Time dated = std::min({written, unechoed.empty() ? written : unechoed.front(),
+                               asked + longest_hold(longest_timeout_)});
   read_ages(conversation, heartbeat.first_rank, payload, dated);
   if (end < roster_.size()) return true;
 

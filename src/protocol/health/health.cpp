@@ -161,7 +161,16 @@ void Health::set_awaited(std::span<const Interest> changes) {
   for (const auto& [rank, epoch, since] : changes) detector_.set_awaited(rank, epoch, since);
 }
 
+void Health::note_word_from(Rank rank, std::uint64_t life) {
+  if (roster_.is_current(rank, life)) {
+    heard_at_[rank] = clock_.wall();
+  } else {
+    shared_.heard_the_ended_at = clock_.wall();
+  }
+}
+
 void Health::note_sign(const Sign& sign) {
+  if (sign.kind != Sign::Kind::drain) note_word_from(sign.rank, sign.life);
   if (!roster_.is_current(sign.rank, sign.life)) return;
   router_.note_traffic(sign.rank);
   if (sign.kind != Sign::Kind::round_trip) {
@@ -181,6 +190,7 @@ void Health::handle_round_trip(Rank /*rank*/, Time asked_at, Duration took) {
 
 /// A higher rank that is closing takes this node's echo as leave to go.
 void Health::handle_heartbeat(Rank rank) {
+  heard_at_[rank] = clock_.wall();
   if (rank > config_.rank && roster_.has_left(rank)) version_owed_ = gossip_.version();
 }
 
@@ -207,6 +217,8 @@ Precedence Health::learn(const wire::Member& member) {
   }
   const Precedence precedence = roster_.learn(member);
   if (precedence != Precedence::newer) return precedence;
+  shared_.heard_the_ended_at =
+      std::max(shared_.heard_the_ended_at.load(), std::exchange(heard_at_[member.rank], {}));
   handshakes_.abandon([&](const Handshakes::Attempt& attempt) {
     return attempt.was_dialled && attempt.rank == member.rank;
   });

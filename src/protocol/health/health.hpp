@@ -135,6 +135,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   void handle_corruption(Rank rank) override;
 
   void handle_tick();
+  void note_word_from(Rank rank, std::uint64_t life);
   void judge_peers();
   [[nodiscard]] Time newest_proof_of(Rank rank) const;
   void pass_on_revocations();
@@ -169,6 +170,8 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
       std::make_shared<char>();  ///< Each holds a reference.
   FailureDetector detector_{config_, clock_, roster_.size()};
   Lease lease_{config_, clock_, roster_};
+  /// The last word of any kind from each rank's process, for `Endings`.
+  std::vector<Time> heard_at_ = std::vector(roster_.size(), clock_.wall());
   Topology topology_{config_, clock_, roster_, detector_};
   Gossip gossip_{roster_, revocations_, *this, config_.peer_timeout};
   LossNotices notices_{roster_, detector_};

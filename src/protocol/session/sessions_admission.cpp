@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "protocol/bulk/bulk.hpp"
 #include "protocol/health/health.hpp"
 #include "protocol/messaging/messaging.hpp"
@@ -91,7 +93,9 @@ wire::Letter Sessions::answer(const wire::Greeting& greeting) {
   context_.ledger.deliver(context_.host);
   if (answer.verdict == Verdict::wrong_peer) return {answer};
   answer.session = messaging_.revocations().count();
-  answer.target_life = endings_.rest_of_leases(greeting.sender.rank, greeting.session) / 1ms;
+  answer.target_life =
+      endings_.rest_of_leases(greeting.sender.rank, std::bit_cast<wire::Doubt>(greeting.session)) /
+      1ms;
   answer.is_retry = views_.has_met_a_keeper() ? 1 : 0;
   wire::Letter letter{answer};
   letter.enclose(standings());
@@ -393,7 +397,7 @@ bool Sessions::learn(const wire::Member& member) {
   }
   // The first process of a rank that this node knew to be vacant ends nobody.
   if (!peer.member.is_vacancy() || wire::vacancy_behind(member).supersedes(peer.member))
-    endings_.note_end(peer.member);
+    endings_.note_end(peer.member, peer.is_live());
   member.is_vacancy() ? vacate(peer, member) : replace(peer, member);
   context_.tell_health([=](Health& health) { health.learn(member); });
   return true;

@@ -219,6 +219,34 @@ void lose_the_keepers_host(Cluster& cluster) {
   require_standstill(cluster, lost, fault + 100ms);
 }
 
+/// Their ranks run on behind a cut, and are all started again elsewhere.
+void replace_silent_hosts(Cluster& cluster) {
+  const Hosts side = hosts_of_a_minority(cluster);
+  auto [lost, rest] = divide(cluster, side);
+  if (lost.empty() || cluster.ranks().size() < cluster.layout.size) return;
+  catch_at_work(lost.front()->process);
+  const Time fault = begin_fault(cluster);
+  // Heartbeats then wait in their buffers, and would renew their leases when they wake.
+  if (random().one_in(2)) {
+    for (Life* const life : lost) cluster.set_paused(life->process, true);
+    world().sleep_for(random().between(0s, 8s));
+  }
+  cluster.separate(side, Path::cut);
+  require_resumption(cluster, rest, fault);
+  Lives successors;
+  for (const Life* const old : lost)
+    successors.push_back(
+        &cluster.start_rank(*old->rank, random().pick_from(rest)->process.host, true));
+  for (const Life* const life : successors) {
+    const auto has_joined = [life] { return life->joined_at != never; };
+    cluster.witness.require(cluster.await(fault + time_to_resume - world().now(), has_joined),
+                            "resumes_in_time", "{} has not joined in time", life->process.name);
+  }
+  // The witness checks that they take no message of each other's from now on.
+  for (Life* const life : lost) cluster.set_paused(life->process, false);
+  world().sleep_for(8s);
+}
+
 /// The old process still runs.
 void start_a_rank_twice(Cluster& cluster) {
   Lives rest = cluster.ranks();
@@ -278,6 +306,7 @@ std::span<const Episode> episodes() {
       Episode{"minority_with_keeper", cut_off_a_minority_with_the_keeper},
       Episode{"new_keeper", replace_the_keeper},
       Episode{"keepers_host", lose_the_keepers_host},
+      Episode{"replaced_hosts", replace_silent_hosts},
       Episode{"second_process", start_a_rank_twice},
       Episode{"storm", storm},
   };
