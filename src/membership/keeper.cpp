@@ -189,20 +189,22 @@ void Keeper::serve(Clock::time_point turn_began) {
   if (!service_) begin_service();
   service_->announcer.take_turn();
   look_into_doubts();
-  // A large job's decisions take long, and must leave most of the time to its reports.
-  const Clock::duration least =
-      std::clamp<Clock::duration>(8 * (Clock::now() - turn_began), busy_period, longest_period);
+  // A large job's decisions take long, and must leave most of the time to its reports. One slow
+  // turn may only have waited for a core.
+  const Clock::duration took = Clock::now() - turn_began;
+  const Clock::duration least = std::clamp<Clock::duration>(
+      8 * std::min(took, std::exchange(last_turn_, took)), busy_period, longest_period);
   if (folder_ && Clock::now() >= next_mending_) mend_folder();
-  if (std::exchange(sent_news_, desk_.news()) != desk_.news()) lines_.send_news();
   const Clock::time_point began = Clock::now();
   was_called_ = false;
   const auto end = [&] {
     return began + (was_called_ ? least : std::max<Clock::duration>(least, look_period));
   };
-  while (Clock::now() < end()) {
+  do {
+    if (std::exchange(sent_news_, desk_.news()) != desk_.news()) lines_.send_news();
     service_->rpc.wait(end(), lines_.signal());
     lines_.serve();
-  }
+  } while (Clock::now() < end());
   if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
 }
 

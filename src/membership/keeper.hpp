@@ -87,6 +87,7 @@ class Keeper {
   Switchboard lines_{
       {std::bind_front(&Keeper::answer, this), std::bind_front(&Keeper::note_end, this)}};
   std::uint64_t sent_news_ = 0;
+  Clock::duration last_turn_{};
   std::exception_ptr failure_;                             ///< Of a request in this turn.
   std::map<std::uint64_t, Clock::time_point> next_calls_;  ///< To doubted processes, by life.
   bool was_called_ = false;

@@ -97,10 +97,13 @@ bool Mandate::is_heard(const wire::Member& process, Clock::time_point now) const
 
 /// A replacement counts for nobody until it has reported, or it would wait for its own vote.
 Vote Mandate::vote_of(const wire::Member& process, Test test) const {
-  if (ended_.contains(process.life) || joining_.contains(process.life)) return Vote::none;
   const Pledge* const pledge = pledge_of(process);
+  const bool agrees = pledge != nullptr && job_.holds(process) && test(*pledge);
+  // A pledge outlives its process, but the dead can carry no entry to the next keeper.
+  if (joining_.contains(process.life) || (ended_.contains(process.life) && (is_sure_ || !agrees)))
+    return Vote::none;
   if (excused_.contains(process.life)) return Vote::abstains;
-  if (pledge == nullptr || !job_.holds(process) || !test(*pledge)) return Vote::against;
+  if (!agrees) return Vote::against;
   // The keeper that let it in may still be counting without it.
   const bool may_elect = process.generation == 0 || pledge->knows_a_sure_keeper;
   return is_sure_ || may_elect ? Vote::in_favour : Vote::abstains;

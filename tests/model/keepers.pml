@@ -85,7 +85,7 @@ inline rely_on(entries) {
 inline count(tie) {
   is_enough = true;
   for (at : backed[k] .. length_of(log[k])) {
-    counted = holders(start_of(log[k], at)) & ~seen_dead[k] & ~joining[k];
+    counted = holders(start_of(log[k], at)) & ~(seen_dead[k] & ~in_favour) & ~joining[k];
     is_enough = is_enough && ((counted & ~in_favour & ~abstaining) == 0 ||
                               2 * count_of(counted & in_favour) + (tie) > count_of(counted))
   }
@@ -111,7 +111,7 @@ inline take_over() {
 }
 
 inline back_and_settle() {
-  in_favour = pledged[k] & holders(log[k]) & ~excused[k];
+  in_favour = pledged[k] & holders(log[k]) & ~excused[k] & ~seen_dead[k];
   abstaining = excused[k];
   count(1);
   if
