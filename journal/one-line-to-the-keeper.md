@@ -47,6 +47,9 @@ A commit a second left 600,000 files in a week, and each rank kept them all.
 | Overwriting the first file of a run | Not built. A reader in the middle of the run would take the next missing file for the log's end |
 | Counting stand-ins, and files for fixed volumes of 1,024 | Chosen. Any index finds its volume by division, so a stale writer's file is overruled |
 
+At first a run that a rank brought back took one index. A model-made review found that this shifts all later entries against
+the files that a folder still has, or that an old keeper puts back. Each commit now gets its own index again.
+
 The digest had been a chain over all entries. It now skips a commit that another follows, so two copies agree whichever of
 those each has dropped, and nobody needs to agree on when to drop them.
 

@@ -200,12 +200,16 @@ Reply Desk::take(const request::Restore& restore, Clock::time_point now) {
     if (!is_taken) delivery = {restore.length, now + time_for_a_delivery};
     return reply::Receipt{is_taken};
   }
-  for (const Entry& entry : decode(restore.entries, "a rank's copy")) {
-    // A name is used once, and only a storage packs commits.
-    if ((entry.kind == Entry::Kind::found && log_.job_of(entry.number) != nullptr) ||
-        entry.kind == Entry::Kind::packed)
+  // Each commit gets back its own index, since other files and keepers may still have the later
+  // ones. The rank brings the rest next time.
+  std::uint64_t room = volume_size;
+  for (Entry& entry : decode(restore.entries, "a rank's copy")) {
+    // A name is used once.
+    if (entry.kind == Entry::Kind::found && log_.job_of(entry.number) != nullptr)
       return reply::Receipt{.is_refused = true};
-    if (!store(entry)) break;
+    std::uint64_t left = entry.is_a_stand_in() ? std::exchange(entry.number, 1) : 1;
+    for (; left > 0 && room > 0 && store(entry); --left) --room;
+    if (left > 0) break;
   }
   if (Seat* const seat = seat_for(restore.run)) seat->mandate.note_lost_entries();
   return reply::Receipt{};

@@ -14,7 +14,7 @@ constexpr std::array<char, 4> magic{'L', 'F', 'L', 'G'};
 /// Earlier versions have the same layout, and no stand-ins. Version 1 left the program and the
 /// `Deaths` empty, which means unknown.
 constexpr std::uint16_t format_version = 3;
-constexpr Entry::Kind last_kind = Entry::Kind::packed;
+constexpr Entry::Kind last_kind = Entry::Kind::dropped;
 
 /// The members, the text and a checksum of all three follow it.
 struct Header {
@@ -55,9 +55,8 @@ Entry take_entry(std::string_view& bytes, std::string_view source) {
   bytes.copy(reinterpret_cast<char*>(entry.members.data()), member_bytes, sizeof header);
   for (Rank rank = 0; entry.kind == Entry::Kind::found && rank < entry.members.size(); ++rank)
     require(entry.members[rank].rank == rank && entry.members[rank].run == entry.members[0].run);
-  const std::uint64_t most = entry.kind == Entry::Kind::packed ? volume_size : 1ULL << 40;
   require(!entry.is_a_stand_in() ||
-          (entry.members.size() == 1 && entry.number > 0 && entry.number <= most));
+          (entry.members.size() == 1 && entry.number > 0 && entry.number < 1ULL << 40));
   bytes.remove_prefix(end + sizeof(std::uint32_t));
   return entry;
 }
@@ -83,7 +82,7 @@ std::string encode(const Entry& entry) {
 std::vector<Entry> pack_commits(std::vector<Entry> entries) {
   const auto is_commit = [](const Entry& entry) {
     return entry.members.size() == 1 &&
-           (entry.kind == Entry::Kind::commit || entry.kind == Entry::Kind::packed);
+           (entry.kind == Entry::Kind::commit || entry.kind == Entry::Kind::dropped);
   };
   const auto are_of_a_run = [&](const Entry& first, const Entry& second) {
     return is_commit(first) && is_commit(second) && first.members[0].run == second.members[0].run;
@@ -95,7 +94,7 @@ std::vector<Entry> pack_commits(std::vector<Entry> entries) {
     } else if (!kept.empty() && are_of_a_run(kept.back(), entries[i])) {
       kept.back().number += entries[i].indices();
     } else {
-      kept.push_back({Entry::Kind::packed, entries[i].members, entries[i].indices()});
+      kept.push_back({Entry::Kind::dropped, entries[i].members, entries[i].indices()});
     }
   }
   return kept;

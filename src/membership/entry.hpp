@@ -22,9 +22,9 @@ struct Entry {
     view,    ///< The view `number` begins, with all the processes that hold a rank.
     commit,  ///< The present view commits the checkpoint `number`, with the note `text`.
     abort,   ///< The launch ends with the status `number`, for the cause `text`.
-    // These stand for `number` commits of one job, each of which the next has superseded.
-    dropped,  ///< It takes one index in the log.
-    packed,   ///< It takes as many as they did.
+    /// Stands in for `number` commits of one job, each of which the next has superseded, and takes
+    /// as many indices.
+    dropped,
   };
 
   /// The `number` of a `replace` or a `retire`: what its writer knew of the processes that it ends.
@@ -39,15 +39,15 @@ struct Entry {
   std::uint64_t number = 0;
   std::string text{};
 
-  [[nodiscard]] bool is_a_stand_in() const { return kind >= Kind::dropped; }
-  [[nodiscard]] std::uint64_t indices() const { return kind == Kind::packed ? number : 1; }
+  [[nodiscard]] bool is_a_stand_in() const { return kind == Kind::dropped; }
+  [[nodiscard]] std::uint64_t indices() const { return is_a_stand_in() ? number : 1; }
 };
 
 /// A log forgets its superseded commits in *volumes* of so many indices, all but the first volume
 /// and the last two.
 inline constexpr std::uint64_t volume_size = 1024;
 
-/// With a `packed` entry in place of each run of commits that another of their job follows.
+/// With a `dropped` entry in place of each run of commits that another of their job follows.
 std::vector<Entry> pack_commits(std::vector<Entry> entries);
 /// What is left of entries after their first `indices`.
 std::vector<Entry> skip(std::vector<Entry> entries, std::uint64_t indices);

@@ -47,7 +47,7 @@ bool KeptFolder::has(std::uint64_t index) const {
 
 std::uint64_t KeptFolder::put_back(std::uint64_t index, const Entry& entry) {
   const std::uint64_t volume = index / volume_size;
-  if (entry.kind != Entry::Kind::packed && (volume == 0 || volume >= unbound_)) {
+  if (entry.indices() == 1 && (volume == 0 || volume >= unbound_)) {
     files_->offer(index, entry);
     return index + 1;
   }

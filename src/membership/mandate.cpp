@@ -33,7 +33,8 @@ bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire:
     term_ = report.term + 1;
     is_sure_ = is_launchers_;
     sure_since_ = now;
-    pledges_.clear();
+    // One that has ended here has followed no other keeper since its pledge.
+    absl::erase_if(pledges_, [](const auto& each) { return !each.second.is_final; });
     joining_.clear();
     next_count_ = {};
     answered_since_.reset();
@@ -52,6 +53,12 @@ bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire:
   }
   settle();
   return true;
+}
+
+void Mandate::note_end(const wire::Member& process) {
+  ended_.insert(process.life);
+  if (const auto pledge = pledges_.find(process.life); pledge != pledges_.end())
+    pledge->second.is_final = true;
 }
 
 void Mandate::declare_dead(const wire::Member& process, bool is_excused) {

@@ -46,7 +46,7 @@ class Mandate {
             Clock::time_point now);
   void note_lost_entries() { has_had_a_keeper_ = true; }
   /// The process has crashed or closed, and this keeper was the last to which it reported.
-  void note_end(const wire::Member& process) { ended_.insert(process.life); }
+  void note_end(const wire::Member& process);
   /// On the operator's word. The process `is_excused` if it also relied on nothing that the log
   /// lacks.
   void declare_dead(const wire::Member& process, bool is_excused);
@@ -84,6 +84,7 @@ class Mandate {
     Clock::time_point heard_before_at{};
     Clock::duration call_time{};
     bool knows_a_sure_keeper = false;
+    bool is_final = false;
   };
 
   struct Answer {

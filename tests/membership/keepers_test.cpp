@@ -709,6 +709,8 @@ TEST_F(Keepers, AndRanksForgetSupersededCommitsAndStillCatchUp) {
     const std::uint64_t view = members[0].follower.taken_view();
     EXPECT_EQ(next_view(*next, all), view + 1);
     for (const Rank rank : all) EXPECT_EQ(last_commit(rank), 5000U);
+    // Files that a folder still has, or that an old keeper puts back, must fit.
+    EXPECT_EQ(next->log().storage().read(5001).at(0).number, 5000U);
   }
   EXPECT_EQ(members[2].follower.fate_of({1, 700}), Fate::entered);
   EXPECT_EQ(members[2].follower.fate_of({1, 5001}), Fate::too_late);

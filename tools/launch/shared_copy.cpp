@@ -21,7 +21,7 @@ class SharedCopy final : public membership::Storage {
     if (!entries.empty()) return entries;
     entries = files_->read(from);
     for (const Entry& entry : entries) {
-      if (entry.kind != Entry::Kind::packed) remember(from, entry);
+      if (entry.indices() == 1) remember(from, entry);
       from += entry.indices();
     }
     return entries;

@@ -225,7 +225,7 @@ class ViewJob {
         .is_reached();
   }
 
-  /// As `landfall retire --dead` does, for the ranks of which no process is left.
+  /// As `landfall retire --dead --last-commit` does, for the ranks of which no process is left.
   void declare_the_dead() {
     std::vector<Rank> dead;
     for (Rank rank = 0; rank < size(); ++rank) {
@@ -236,6 +236,12 @@ class ViewJob {
         dead.push_back(rank);
     }
     world_.trace("the operator says that {} are dead", fmt::join(dead, " "));
+    log_.refresh();
+    // That would not be true of a keeper with an old log.
+    membership::request::Ends word{membership::request::Ends::Kind::excused};
+    for (const Rank rank : must_go_on_ ? dead : std::vector<Rank>{})
+      word.processes.push_back(job().roster()[rank]);
+    keeper_.desk->answer(word, world_.now());
     log_.end_ranks(Entry::Kind::retire, dead, Entry::declared);
     log_.declare_dead(job(), dead);
   }
@@ -304,7 +310,10 @@ class ViewJob {
     if (random_.one_in(4)) return latest_[rank]->close();
     const bool has_a_parent = random_.one_in(2) && !joining_.contains(rank);
     crash(rank, has_a_parent ? Station::State::gone : Station::State::dark);
-    if (has_a_parent) log_.end_ranks(Entry::Kind::retire, std::array{rank}, Entry::witnessed);
+    if (!has_a_parent) return;
+    // Its host is up, so its lifeline ends in order.
+    keeper_.desk->note_end(latest_[rank]->self(), /*is_to_be_retired=*/false);
+    log_.end_ranks(Entry::Kind::retire, std::array{rank}, Entry::witnessed);
   }
 
   void pause(Rank rank, Duration duration) {
