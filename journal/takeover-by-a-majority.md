@@ -29,6 +29,13 @@ die unseen under `landfall keeper` need `--last-commit`, where `--dead` used to 
 ended within 40 ms of each other, each change with its half, and both had been told. The witness counts any process that has
 yet to exit, so it calls the next view a minority's. The checker was left as it is.
 
+The older schedules of views wrote the operator's word and a parent's sight of a crash straight into the log. They now tell the
+keeper too, as the command and a lifeline do. One of 1,200 still stops, `simulate --views --seed 886`: a rank is replaced,
+one closes and one dies unseen before that is backed. The last rank then needs the word on the replaced one too, which that
+operator never gives.
+
+The first form of the tie's fix stopped `dead_witness_splits_the_job`. A pledge now outlives a death that the keeper has seen.
+
 The model does not reach a newcomer that is retired again, so only a unit test covers the vote of a replacement.
 
 ## The wait for old leases
