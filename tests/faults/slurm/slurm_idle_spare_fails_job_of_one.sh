@@ -9,7 +9,7 @@ cat >inside <<'END'
 TMPDIR=$PWD/tasks LANDFALL_SPARES=1 STEPS=100 LANDFALL_PEER_TIMEOUT=2s sbatch --wait --nodes=2 --ntasks=2 --output=log \
   "$CHECKOUT/examples/slurm/job.sbatch" ./program commits &
 until [[ $(grep -sc 'view 1 of 1' log) == 1 ]]; do sleep 0.05; done
-node=("$(<"$SLURM_FOLDER/n2.pid")") pid=$(pgrep -f '^[^ ]*landfall agent' | grep -vx $(ps -o ppid= $(<joined.0)))
+node=("$(<"$SLURM_FOLDER/n2.pid")") pid=$(pgrep -P "$(pgrep -d, -x slurmstepd)" -f '^[^ ]*landfall agent' | grep -vx $(ps -o ppid= $(<joined.0)))
 until node+=("$pid"); [[ $(<"/proc/$pid/comm") == slurmstepd ]]; do pid=$(($(ps -o ppid= "$pid"))); done
 [[ $CONTROL != 0 ]] || { kill -s STOP "${node[@]}" && kill -s KILL "${node[@]}"; }
 [[ $CONTROL != 0 ]] || scontrol update nodename=n2 state=down reason=lost  # As Slurm does after SlurmdTimeout.

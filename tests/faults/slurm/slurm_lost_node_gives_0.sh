@@ -6,7 +6,7 @@ source "$(dirname "$0")/../harness/hosts.sh"
 build ../launcher/program
 chmod 755 .  # munged wants every folder above its socket to be open.
 cat >inside <<'END'
-KIND=view FAILS=1 DELAY_MS=100000 sbatch --wait --nodes=2 --ntasks-per-node=1 --output=log \
+KIND=${KIND:-view} FAILS=1 DELAY_MS=100000 sbatch --wait --nodes=2 --ntasks-per-node=1 --output=log \
   "$CHECKOUT/examples/slurm/job.sbatch" ./program parts &
 until [[ -s part.0 && -s joined.1 ]]; do sleep 0.05; done
 if [[ $CONTROL == 0 ]]; then
