@@ -616,7 +616,8 @@ typedef struct landfall_saved_block {
 
 typedef struct landfall_save_options {
   size_t struct_size;
-  /// Runs once, with the save's context, as soon as the blocks may change again.
+  /// Runs once, with the save's context, as soon as the blocks may change again. The save's
+  /// callback starts only after it has returned, and so may free the context.
   landfall_callback released;
   /// Null, or one for each block. One that is not all zeros takes the place of that block's `data`
   /// and `size`. The checkpoint makes a pin of its own, so the caller still unpins this one.

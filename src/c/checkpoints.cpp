@@ -1,5 +1,7 @@
 #include "landfall/checkpoints.hpp"
 
+#include <atomic>
+
 #include "c/boundary.hpp"
 #include "c/opaque.hpp"
 #include "c/view.hpp"
@@ -31,6 +33,29 @@ void hand_over(landfall_restore_callback callback, void* context, Restored resto
   const Completion done{.error = std::move(restored.error)};
   const landfall_completion completion = view_of(done);
   TaskGroups::call(callback, context, &completion, &result);
+}
+
+/// Two workers may run a save's two callbacks at once, and in C they share a context. So the save's
+/// own, which may well free that, runs after `released`, in whichever job ends last.
+void run_in_order(Callback& released, Callback& saved) {
+  if (!released || !saved) return;
+  struct Meeting {
+    void arrive() {
+      if (has_one_come.exchange(true)) then(std::move(outcome));
+    }
+    Callback then;
+    Completion outcome{};
+    std::atomic<bool> has_one_come = false;
+  };
+  const auto meeting = std::make_shared<Meeting>(std::move(saved));
+  released = [meeting, first = std::move(released)](Completion done) mutable {
+    first(std::move(done));
+    meeting->arrive();
+  };
+  saved = [meeting](Completion done) {
+    meeting->outcome = std::move(done);
+    meeting->arrive();
+  };
 }
 
 }  // namespace
@@ -85,9 +110,11 @@ landfall_code landfall_checkpoints_save_with(landfall_checkpoints* checkpoints, 
       const ConstBuffer bytes = pin ? ConstBuffer() : ConstBuffer(block.data, block.size);
       saved.push_back({block.part, block.key, bytes, std::move(pin)});
     }
+    Callback released = to_callback(given.released, context);
+    Callback then = to_callback(callback, context);
+    run_in_order(released, then);
     checkpoints_of(checkpoints)
-        .save(step, std::move(saved), to_callback(callback, context),
-              {to_callback(given.released, context), given.to_folder});
+        .save(step, std::move(saved), std::move(then), {std::move(released), given.to_folder});
   });
 }
 

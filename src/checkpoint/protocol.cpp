@@ -60,7 +60,7 @@ Protocol::Protocol(const Channel& node, const Waiter& waiter, const CheckpointOp
     : node_(node),
       waiter_(waiter),
       options_hash_(crc64(std::as_bytes(std::span(options.subject)),
-                          options.folder.empty() ? 1 : 2 * options.folder_every.count())),
+                          options.folder.empty() ? 1 : 2ULL * options.folder_every.count())),
       handover_(Handover::of(node)),
       copies_(handover_->copies()) {
   const auto every = options.folder_every;

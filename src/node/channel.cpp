@@ -4,6 +4,7 @@
 
 #include "bootstrap/notes.hpp"
 #include "landfall/view.hpp"
+#include "membership/storage.hpp"
 #include "net/hand_out.hpp"
 #include "net/progress_thread.hpp"
 #include "node/core.hpp"
@@ -271,6 +272,10 @@ bool has_session_with(const Channel& channel, Rank rank) {
 void log_warning(const Channel& channel, std::string text) {
   Inside::core_of(channel)->command(
       [text = std::move(text)](protocol::Engine& engine) { engine.log(LogLevel::warning, text); });
+}
+
+bool can_have_a_keeper(const Channel& channel) {
+  return membership::has_log(Inside::core_of(channel)->views.job);
 }
 
 Clock::duration warn_after_of(const Channel& channel) {

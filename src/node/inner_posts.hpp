@@ -88,6 +88,8 @@ void set_listed(const Channel& channel, std::shared_ptr<const protocol::OtherWai
 bool has_session_with(const Channel& channel, Rank rank);
 void log_warning(const Channel& channel, std::string text);
 Clock::duration warn_after_of(const Channel& channel);
+/// False if the job names neither a keeper nor a folder in which one could turn up.
+bool can_have_a_keeper(const Channel& channel);
 /// Where this rank is.
 Site site_of(const Channel& channel);
 /// What all the stores of one node share.

@@ -115,5 +115,33 @@ TEST(CLifetimes, ACopysJobStillReportsRoomAfterItsNodeIsFreed) {
   landfall_queue_free(queue);
 }
 
+// Two workers may take the two jobs in either order.
+TEST(CLifetimes, ASavesCallbackMayFreeTheContextThatItSharesWithReleased) {
+  Inbox<landfall_job*> jobs;
+  landfall_queue* queue = nullptr;
+  ASSERT_EQ(landfall_queue_create(keep, &jobs, &queue), landfall_ok);
+  landfall_node* const node = join_alone(queue);
+  landfall_checkpoints* checkpoints = nullptr;
+  ASSERT_EQ(landfall_checkpoints_create(landfall_node_channel(node), nullptr, &checkpoints),
+            landfall_ok);
+  const auto note = [](void* codes, const landfall_completion* done) {
+    static_cast<std::vector<landfall_code>*>(codes)->push_back(done->code);
+  };
+  const landfall_save_options options{.struct_size = sizeof options, .released = note};
+  for (const bool is_reversed : {false, true}) {
+    std::vector<landfall_code> codes;
+    ASSERT_EQ(landfall_checkpoints_save_with(checkpoints, 1, nullptr, 0, note, &codes, &options),
+              landfall_ok);
+    std::array both{jobs.next(), jobs.next()};
+    if (is_reversed) std::ranges::reverse(both);
+    for (landfall_job* const job : both) landfall_job_run(job);
+    // The save is refused, since no `restore` came first.
+    EXPECT_THAT(codes, testing::ElementsAre(landfall_ok, landfall_invalid_argument));
+  }
+  landfall_checkpoints_free(checkpoints);
+  landfall_node_free(node);
+  landfall_queue_free(queue);
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -32,7 +32,7 @@ class Released : public InAFolder {
       for (const RestoredBlock& block : restored.blocks)
         EXPECT_TRUE(std::ranges::equal(block.bytes.as<char>(), text));
     }
-    EXPECT_THAT(job.save(10), all_succeed());
+    EXPECT_THAT(job.save(10, /*to_folder=*/true), all_succeed());
     EXPECT_EQ(attempts(), 1);
     Job(3, options_).expect_to_resume_from(10);
   }
@@ -57,6 +57,10 @@ TEST_F(Released, EachFolderOpensWhole) {
                           {"release-0.5/killed-in-save", "survey 7", 2}}) {
     SCOPED_TRACE(old.name);
     copy(old.name, old.subject);
+    options_.folder_every = {};
+    expect_to_go_on_from(old.step);
+    copy(old.name, old.subject);
+    options_.folder_every = std::chrono::milliseconds::max();
     expect_to_go_on_from(old.step);
   }
 }

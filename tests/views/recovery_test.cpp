@@ -56,6 +56,16 @@ TEST_F(TheRecoveryLoop, WaitsForTheKeeperForItsTime) {
               ends_with(ErrorCode::no_keeper));
 }
 
+TEST(TheFirstView, WaitsForALateKeeperHoweverShortThePeerTimeout) {
+  Nodes nodes(1, [](Options& options) { options.peer_timeout = 100ms; });
+  bool has_started = false;
+  const auto start_keeper = [&](const Error&) {
+    if (!std::exchange(has_started, true)) nodes.start_keeper();
+  };
+  EXPECT_NO_THROW(run_in_views(nodes[0], [](const View&) {}, {.on_setback = start_keeper}));
+  EXPECT_TRUE(has_started);
+}
+
 TEST(AViewsEnd, IsAnnouncedOnceToAllThatAskEvenLateOrWithNoWorker) {
   Nodes nodes(2);
   nodes.start_keeper();

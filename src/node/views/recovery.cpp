@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "landfall/block_on.hpp"
+#include "node/inner_posts.hpp"
 
 namespace landfall {
 namespace {
@@ -10,16 +11,15 @@ namespace {
 constexpr int most_setbacks = 10;
 constexpr std::chrono::seconds pause{1};
 
-View await_view(const Node& node, RecoveryOptions& options, bool is_first) {
+View await_view(const Node& node, RecoveryOptions& options) {
   for (const Clock::time_point began = Clock::now();;) {
     const Clock::time_point asked_at = Clock::now();
     const auto [error, view] =
         block_on<NextView>([&](auto then) { node.next_view(std::move(then)); });
     if (!error) return view;
-    // A job that has no keeper at all is told so at once.
-    const bool has_none = is_first && Clock::now() - began < pause;
     const auto waited = std::chrono::floor<std::chrono::milliseconds>(Clock::now() - began);
-    if (error.code != ErrorCode::no_keeper || has_none || waited >= options.time_for_keeper)
+    if (error.code != ErrorCode::no_keeper || !detail::can_have_a_keeper(node) ||
+        waited >= options.time_for_keeper)
       throw Exception(error.code, error.message);
     if (options.on_setback) options.on_setback(error);
     std::this_thread::sleep_until(asked_at + pause);
@@ -32,8 +32,8 @@ void run_in_views(const Node& node, Function<void(const View&)> work, RecoveryOp
   if (!work) throw Exception(ErrorCode::invalid_argument, "`run_in_views` has no work to run");
   int setbacks = 0;
   std::string last_note;
-  for (bool is_first = true;; is_first = false) {
-    const View view = await_view(node, options, is_first);
+  for (;;) {
+    const View view = await_view(node, options);
     // The setbacks of a long job must not add up to its end.
     if (const auto& commit = view.committed()) {
       const std::string note = std::to_string(commit->number) + ' ' + commit->note;
