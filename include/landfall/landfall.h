@@ -619,8 +619,8 @@ typedef struct landfall_save_options {
   /// Runs once, with the save's context, as soon as the blocks may change again. The save's
   /// callback starts only after it has returned, and so may free the context.
   landfall_callback released;
-  /// Null, or one for each block. One that is not all zeros takes the place of that block's `data`
-  /// and `size`. The checkpoint makes a pin of its own, so the caller still unpins this one.
+  /// Null, or one for each block. With one that is not all zeros, the block's `size` must be 0 or
+  /// its bytes just those. The checkpoint makes a pin of its own, so the caller still unpins this.
   const landfall_pinned* pins;
   bool to_folder;  ///< With both levels, the save succeeds only once it is in the folder too.
 } landfall_save_options;

@@ -47,7 +47,8 @@ void run_in_order(Callback& released, Callback& saved) {
     Completion outcome{};
     std::atomic<bool> has_one_come = false;
   };
-  const auto meeting = std::make_shared<Meeting>(std::move(saved));
+  const auto meeting = std::make_shared<Meeting>();
+  meeting->then = std::move(saved);
   released = [meeting, first = std::move(released)](Completion done) mutable {
     first(std::move(done));
     meeting->arrive();
@@ -107,8 +108,7 @@ landfall_code landfall_checkpoints_save_with(landfall_checkpoints* checkpoints, 
     std::vector<SavedBlock> saved;
     for (const landfall_saved_block& block : to_span(blocks, count)) {
       Pinned pin = given.pins != nullptr ? copy_from<Pinned>(given.pins[saved.size()]) : Pinned();
-      const ConstBuffer bytes = pin ? ConstBuffer() : ConstBuffer(block.data, block.size);
-      saved.push_back({block.part, block.key, bytes, std::move(pin)});
+      saved.push_back({block.part, block.key, {block.data, block.size}, std::move(pin)});
     }
     Callback released = to_callback(given.released, context);
     Callback then = to_callback(callback, context);

@@ -122,7 +122,7 @@ class Capture {
       const bool is_large = size >= KeptPart::least_shared_bytes;
       if (is_large && given.pinned && !item.is_old_memory) {
         block = {.bytes = given.pinned, .is_programs = true};
-      } else if (is_large && !item.differs && (given.pinned || !item.old->is_programs)) {
+      } else if (is_large && !item.differs && (given.pinned || item.old->is_worth_sharing())) {
         block = *item.old;
       } else {
         item.is_copied = true;

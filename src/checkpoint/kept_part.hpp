@@ -42,6 +42,9 @@ class KeptPart {
     Pinned bytes{};
     std::shared_ptr<Slab> slab{};  ///< Null if the block is too small to share, or is a pin.
     bool is_programs = false;      ///< It is the program's own memory, under a pin.
+
+    /// Whether a later checkpoint should keep this very memory, and not a copy.
+    [[nodiscard]] bool is_worth_sharing() const { return slab && !slab->is_nearly_empty(); }
   };
 
   /// It has these entries, and as yet no blocks.

@@ -132,21 +132,21 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
                  std::span<std::uint8_t> wants) {
     Predecessors predecessors(old);
     const auto kept = std::make_shared<KeptPart>(std::vector(entries.begin(), entries.end()));
-    std::vector<std::pair<std::size_t, std::size_t>> small;  // Their new places and their old.
+    std::vector<std::pair<std::size_t, std::size_t>> moved;  // Their new places and their old.
     for (std::size_t place = 0; place < entries.size(); ++place) {
       const auto found = predecessors.of(place, entries[place].key, entries[place].size);
       // A part that has passed to another member should not keep this program's pins for ever.
       if (!found || old->entries[*found] != entries[place] || old->blocks[*found].is_programs) {
         wants[place] = 1;
         arrivals.push_back({part, kept.get(), place});
-      } else if (entries[place].size < KeptPart::least_shared_bytes) {
-        small.emplace_back(place, *found);
+      } else if (!old->blocks[*found].is_worth_sharing()) {
+        moved.emplace_back(place, *found);
       } else {
         kept->blocks[place] = old->blocks[*found];
       }
     }
     kept->allocate_the_rest();
-    for (const auto& [place, old_place] : small)
+    for (const auto& [place, old_place] : moved)
       std::ranges::copy(old->bytes_of(old_place), kept->to_fill(place).begin());
     received.emplace(part, kept);
   }

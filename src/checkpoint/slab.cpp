@@ -50,7 +50,9 @@ Slab::Slab(std::size_t size, std::size_t blocks) : memory_(fresh_memory(size)) {
 Pinned Slab::take(std::size_t size) {
   const Range range{taken_, taken_ + aligned(size)};
   taken_ = range.end;
+  used_ += range.end - range.begin;
   const auto give_back = [slab = shared_from_this(), range](const void*) {
+    slab->used_ -= range.end - range.begin;
     const std::scoped_lock lock(slab->mutex_);
     slab->free_.push_back(range);
   };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -34,6 +35,9 @@ class Slab : public std::enable_shared_from_this<Slab> {
   Pinned take(std::size_t size);
   /// Gives back the pages that no block uses any more.
   void trim();
+  /// Its last blocks should then move out. If each save left one behind for good, their mappings
+  /// and address space would add up without a limit.
+  [[nodiscard]] bool is_nearly_empty() const { return used_ < memory_.bytes.size() / 8; }
 
  private:
   struct Range {
@@ -44,6 +48,7 @@ class Slab : public std::enable_shared_from_this<Slab> {
 
   FreshMemory memory_;
   std::size_t taken_ = 0;
+  std::atomic<std::size_t> used_ = 0;
   std::mutex mutex_;
   std::vector<Range> free_;  ///< It has room for all blocks, so freeing cannot fail.
   std::size_t trimmed_ = 0;  ///< How many of them the last `trim` has left.

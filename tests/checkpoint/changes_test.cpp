@@ -1,7 +1,9 @@
 // Saves in memory that give their blocks back early, and pass on only what has changed.
+#include <fstream>
 #include <random>
 
 #include "checkpoint/image.hpp"
+#include "memory/resident_pages.hpp"
 #include "tests/checkpoint/job.hpp"
 
 namespace landfall::test::saving {
@@ -103,6 +105,26 @@ TEST_F(Changes, BothHoldersKeepTheVeryMemoryOfABlockThatHasNotChanged) {
         EXPECT_EQ(before[holder][key].bytes.data() == after[holder][key].bytes.data(), key != 1);
     }
   }
+}
+
+TEST_F(Changes, ALastingBlockDoesNotKeepItsWholeSaveMapped) {
+  const auto mapped_bytes = [] {
+    std::size_t pages = 0;
+    std::ifstream("/proc/self/statm") >> pages;
+    return pages * memory::page_bytes;
+  };
+  constexpr BlockKey saves = 30;
+  renew(0, 0, 16 * mib);
+  std::size_t before = 0;
+  for (BlockKey key = 0; key < 5 + saves; ++key) {
+    if (key == 5) before = mapped_bytes();
+    state_[0][0]->front() ^= std::byte{1};
+    renew(0, 100 + key, 8 * kib);
+    ASSERT_THAT(save(), all_succeed());
+  }
+  // Each of the two holders would add 16 MiB with every save.
+  EXPECT_LT(mapped_bytes(), before + saves * 16 * mib / 2);
+  expect_the_state();
 }
 
 TEST_F(Changes, AChangeThatKeepsTheChecksumIsSavedToo) {

@@ -136,6 +136,10 @@ static landfall_code solve(void* context, const landfall_view* view) {
   landfall_pinned pins[2] = {{0}};
   OK(landfall_pin(constants, sizeof constants, give, &solver->unpinned, &pins[1]));
   const landfall_save_options options = {sizeof options, note_release, pins, true};
+  const landfall_saved_block half[] = {blocks[0], {solver->part, 1, constants, 4096}};
+  OK(landfall_checkpoints_save_with(solver->saved, 4, half, 2, INTO(solver->done),
+                                    &(landfall_save_options){sizeof options, NULL, pins, false}));
+  CHECK(await(&solver->done) == landfall_invalid_argument);
   expect(&solver->done);
   OK(landfall_checkpoints_save_with(solver->saved, 5, blocks, 2, note_save, solver, &options));
   landfall_unpin(&pins[1]);
