@@ -27,6 +27,7 @@ class Cluster {
   Host& spare_host() { return network.hosts().back(); }
   [[nodiscard]] const std::array<Host*, 2>& keeper_hosts() const { return keeper_hosts_; }
   Hosts hosts();
+  [[nodiscard]] std::filesystem::path job_folder() const { return options_.job_dir; }
 
   Life& start_rank(Rank rank, Host& host, bool is_restarted);
   Life& start_spare();
