@@ -45,7 +45,11 @@ class Injector:
             if self.plan.kinds and now() < self.ends_at:
                 kind = self.dice.choice(self.plan.kinds)
                 spares_last = kind in ("evict", "kill_two", "twins", "kill_many")
-                self._inject(kind, self.dice.randrange(self.job.size - spares_last))
+                rank = self.dice.randrange(self.job.size - spares_last)
+                # With no keeper, a tie goes to rank 0, so of two only rank 1 can be replaced alive.
+                if self.job.size == 2 and kind in ("evict", "twins"):
+                    rank = 1
+                self._inject(kind, rank)
 
     def _run_three_at_a_time(self) -> None:
         locks = [Lock() for _ in self.job]
