@@ -67,7 +67,7 @@ bool Engine::end_turn() {
 
 bool Engine::lend_shards(bool has_posts_left) {
   // Meanwhile nobody reads the sockets.
-  constexpr unsigned most_turns_without_lending = 4;
+  constexpr unsigned most_turns_without_lending = 16;
   if (shards_.count() == 0) return false;
   balancer_.note_turn(host_.clock() - wall_time());
   const bool has_new_owners = balancer_.review(wall_time());
@@ -86,7 +86,8 @@ bool Engine::lend_shards(bool has_posts_left) {
     return false;
   }
   if (!may_split) return false;
-  if (shards_.is_split() ? has_new_owners : !is_needed) assign_slices(balancer_.owners());
+  // An overloaded node always has posts waiting. They stop coming to it only once it is split.
+  if (!shards_.is_split() || has_new_owners) assign_slices(balancer_.owners());
   if (is_needed) return false;
   turns_without_lending_ = 0;
   must_wake_all_ = must_wake_all_ || could_use_a_receive();
