@@ -57,11 +57,15 @@ TEST_F(Released, EachFolderOpensWhole) {
                           {"release-0.5/killed-in-save", "survey 7", 2}}) {
     SCOPED_TRACE(old.name);
     copy(old.name, old.subject);
-    options_.folder_every = {};
     expect_to_go_on_from(old.step);
-    copy(old.name, old.subject);
-    options_.folder_every = std::chrono::milliseconds::max();
-    expect_to_go_on_from(old.step);
+  }
+}
+
+TEST_F(Released, AJobWithBothLevelsOpensThemToo) {
+  options_.folder_every = std::chrono::milliseconds::max();
+  for (const std::string release : {"release-0.4", "release-0.5"}) {
+    copy(release + "/killed-in-save", "survey 7");
+    expect_to_go_on_from(2);
   }
 }
 
