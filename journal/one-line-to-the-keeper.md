@@ -29,9 +29,9 @@ on 32 cores, so the times are upper bounds. The crowd is one thread, and is itse
 
 | Fault | Retired after | Longest decision | Keeper's peak memory |
 |---|---|---|---|
-| A silent host | 9.9 to 10.0 s | 9 to 24 ms | 22 to 26 MiB |
+| A silent host | 9.8 to 10.0 s | 6 to 24 ms | 22 to 26 MiB |
 | A silent quarter | 10.4 s | 25 ms | 81 MiB |
-| A quarter that the keeper still hears | 10.8 to 11.2 s | 50 to 81 ms | 98 MiB |
+| A quarter that the keeper still hears | 10.8 to 11.2 s | 50 to 81 ms | 99 MiB |
 
 The keeper took 0.26 to 0.44 of a core while idle, and 0.4 to 0.8 with a commit in each second. From the retirement to the next
 view it took a whole core, for 4.0 s at first. Half of that was a search for an anchor on each report, and went with

@@ -27,7 +27,7 @@ die unseen under `landfall keeper` need `--last-commit`, where `--dead` used to 
 
 1,400 fresh schedules of whole jobs had one failure, seed 170322 of the commit that brought the rule. Two ranks of two were
 ended within 40 ms of each other, each change with its half, and both had been told. The witness counts any process that has
-yet to exit, so it calls the next view a minority's. The checker was left as it is.
+yet to exit, so it calls the next view a minority's. The checker was left as it is. Seed 580214 of a later sweep is the same.
 
 The older schedules of views wrote the operator's word and a parent's sight of a crash straight into the log. They now tell the
 keeper too, as the command and a lifeline do. One of 1,200 still stops, `simulate --views --seed 886`: a rank is replaced,
