@@ -44,6 +44,8 @@ A silent host with several ranks resumed on a spare after 18 s, since its replac
 needs proofs, and a proof needs its reader to be heard, with one exception: heartbeats that wait for a stopped process proved
 as much as their time of writing. Those are now capped at 1.5 s after the stamp that they echo. So each rank can count from
 its last word from an ended process. `lease.pml` has no clocks, and does not cover this. The episode `replaced_hosts` does.
+`AReplacement.OutwaitsALeaseThatTheKeeperGave` covers the keeper's part: without that condition, two old processes hear each
+other after a replacement has joined.
 
 ## What is left
 

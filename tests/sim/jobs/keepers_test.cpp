@@ -40,5 +40,42 @@ TEST(TwoKeepers, LoseNoRankWhoseLinkToTheNewOneStaysDead) {
   EXPECT_EQ(run_schedule(request).violation, "");
 }
 
+/// Two ranks fall silent to the rest, but have their leases from the keeper until just before they
+/// are retired. The witness checks that they take no message of each other's once replaced.
+void replace_two_that_the_keeper_has_heard(Cluster& cluster) {
+  Scheduler& world = Scheduler::instance();
+  if (static bool was_played = false; std::exchange(was_played, true)) return;
+  const std::uint64_t view = cluster.witness.newest_view();
+  const Hosts side{&cluster.home_of(3), &cluster.home_of(4)};
+  cluster.separate(side, Path::cut);
+  for (const Host* const host : side)
+    cluster.network.set_path(*host, cluster.keepers().front()->host, Path::open);
+  world.sleep_for(8600ms);
+  cluster.separate(side, Path::cut);
+  const Time cut = world.now();
+  cluster.witness.require(cluster.await(3s, [&] { return cluster.witness.newest_view() > view; }),
+                          "premise", "the two were not retired at once");
+  std::vector<Life*> successors;
+  for (const Rank rank : {3, 4}) {
+    successors.push_back(&cluster.start_rank(rank, cluster.spare_host(), /*is_restarted=*/true));
+    world.sleep_for(500ms);
+  }
+  world.sleep_for(12s);
+  const auto has_joined = [](const Life* life) { return life->joined_at != never; };
+  cluster.witness.require(std::ranges::all_of(successors, has_joined), "replacements_join",
+                          "the ranks have no new processes");
+  const auto went_on = [&](const Life& life) {
+    return &life.process.host == side[0] && life.last_sent_at > cut + 3s;
+  };
+  cluster.witness.require(std::ranges::any_of(cluster.witness.lives, went_on), "premise",
+                          "the old processes had no lease");
+}
+
+TEST(AReplacement, OutwaitsALeaseThatTheKeeperGave) {
+  const Request request{1, Episode{"lease", replace_two_that_the_keeper_has_heard},
+                        Layout{.size = 5}};
+  EXPECT_EQ(run_schedule(request).violation, "");
+}
+
 }  // namespace
 }  // namespace landfall::sim::plane

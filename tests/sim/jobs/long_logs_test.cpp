@@ -26,7 +26,6 @@ void end_the_view(Cluster& cluster) {
 }
 
 void lose_an_old_entry(Cluster& cluster) {
-  if (cluster.witness.newest_view() > 1) return;  // It has been played.
   commit_more(cluster, membership::remembered_commits + 50);
   cluster.kill(*cluster.keepers().front());
   std::filesystem::remove(cluster.job_folder() / "log-20");
@@ -36,7 +35,6 @@ void lose_an_old_entry(Cluster& cluster) {
 }
 
 void restart_on_an_old_folder(Cluster& cluster) {
-  if (cluster.witness.newest_view() > 1) return;
   commit_more(cluster, 3);
   cluster.back_up_or_restore_folder();
   commit_more(cluster, membership::remembered_commits + 50);
@@ -48,7 +46,6 @@ void restart_on_an_old_folder(Cluster& cluster) {
 }
 
 void wake_a_keeper_with_a_longer_log(Cluster& cluster) {
-  if (cluster.witness.newest_view() > 1) return;
   cluster.back_up_or_restore_folder();
   commit_more(cluster, membership::remembered_commits + 50);
   Process& old = *cluster.keepers().front();
@@ -65,21 +62,26 @@ void wake_a_keeper_with_a_longer_log(Cluster& cluster) {
   end_the_view(cluster);
 }
 
-std::string violation_in(void (*play)(Cluster&)) {
-  return run_schedule({1, Episode{"script", play}, Layout{.size = 3, .has_folder = true}})
-      .violation;
+/// A schedule may repeat its episode, and runs in a process of its own.
+template <void (*Play)(Cluster&)>
+std::string violation_in() {
+  const auto once = [](Cluster& cluster) {
+    if (static bool was_played = false; !std::exchange(was_played, true)) Play(cluster);
+  };
+  const Request request{1, Episode{"script", once}, Layout{.size = 3, .has_folder = true}};
+  return run_schedule(request).violation;
 }
 
 TEST(ALongLog, IsMendedByAKeeperThatStartsWithoutAnOldEntry) {
-  EXPECT_EQ(violation_in(lose_an_old_entry), "");
+  EXPECT_EQ(violation_in<lose_an_old_entry>(), "");
 }
 
 TEST(ALongLog, IsMendedByAKeeperWhoseOwnEndsAmongDroppedCommits) {
-  EXPECT_EQ(violation_in(restart_on_an_old_folder), "");
+  EXPECT_EQ(violation_in<restart_on_an_old_folder>(), "");
 }
 
 TEST(ALongLog, LosesNoCommitToAnOldKeeperThatPutsBackItsOwn) {
-  EXPECT_EQ(violation_in(wake_a_keeper_with_a_longer_log), "");
+  EXPECT_EQ(violation_in<wake_a_keeper_with_a_longer_log>(), "");
 }
 
 }  // namespace
