@@ -53,7 +53,7 @@ struct LANDFALL_API Options {
   /// All that `send_copy` may hold.
   std::uint64_t copy_budget_bytes = 64 << 20;
   /// Messages up to this size (256 KiB at most) may be sent at once. Larger ones are pulled, and so
-  /// are those over 8 KiB that come in a stream or go to a crowded receiver. A lone message of
+  /// are those over 32 KiB that come in a stream or go to a crowded receiver. A lone message of
   /// up to 16 times this size may be pushed instead.
   std::uint32_t eager_bytes = 256 << 10;
   /// For data, heartbeats and relaying together. 0: about three quarters of the descriptor limit.
