@@ -133,6 +133,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Where a solver's step waits](where-a-solver-waits.md)
 - [A solver's bursts](solvers-bursts.md)
 - [The main job on 512 machines](on-512-machines.md)
+- [Where the time goes](where-the-time-goes.md)
 - [What faults cost on separate machines](faults-on-machines.md)
 
 ## Fixing

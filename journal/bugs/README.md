@@ -169,6 +169,7 @@ names, so search the whole page too.
 - [Slurm recorded 0 for a job that had lost a node](sites-01-slurm-lost-node-gives-0.md)
 - [From Slurm 23.02, a job that outlived a node was recorded as failed](slurm-23-fails-a-recovered-job.md)
 - [Under Slurm 26.05 with a topology, meeting by the node list timed out](slurm-numbers-tasks-by-topology.md)
+- [Slurm's signals did not reach the program at most sites](slurm-warning-misses-the-program.md)
 - [A node that was cut off failed a recovered job, from Slurm 23.02](status-cut-off-node-failed-a-recovered-job.md)
 - [The Slurm recipe killed a restarted script that was working](sweeps-01-working-script-is-killed.md)
 - [A Slurm task that was lost in an earlier stage disabled the watcher](sweeps-02-lost-task-holds-a-later-stage.md)
@@ -179,6 +180,8 @@ names, so search the whole page too.
 
 ## Checkpoints
 
+- [In C, a block beside a larger pin was saved as the whole pin](c-pin-overrides-its-block.md)
+- [In C, a save's `released` could run after its context had been freed](c-released-outlives-its-context.md)
 - [A save that fails deletes a backup's lone draft (open)](drafts-01-failed-save-deletes-a-lone-draft.md)
 - [A save whose files failed at their close was confirmed](failed-close-was-confirmed.md)
 - [A save was confirmed although one rank's writes stayed private](folders-01-private-writes.md)
@@ -208,6 +211,8 @@ names, so search the whole page too.
 - [A run that was refused the folder saved there later](journals-02-refused-run-saves-after-finish.md)
 - [A second `restore` gave `bad_checkpoint` with every copy whole](journals-03-rollback-without-keeper-looks-lost.md)
 - [Queued saves failed 12 and 18 s after a member's death](journals-04-queued-saves-fail-late.md)
+- [One lasting block kept its whole save mapped](lasting-blocks-keep-every-save-mapped.md)
+- [A job that had resumed could fail although its work was done](launcher-resumed-job-is-taken-for-a-script.md)
 - [One lost host under `--fan-out` took both copies of a checkpoint](leads-05-fan-out-loses-both-copies.md)
 - [A second run deleted the first one's checkpoint](leads-06-second-run-deletes.md)
 - [Another program resumed from this one's blocks](leads-07-other-program-resumes.md)
@@ -294,6 +299,7 @@ names, so search the whole page too.
 - [The launcher waited for a retired rank](launcher-07-retired-rank-holds-the-launcher.md)
 - [A crash on a spare host discarded its free slots](launcher-08-spare-slots-discarded.md)
 - [A spare host got ranks at the start](launcher-09-spare-host-not-free.md)
+- [Three ways in which a job with agents gave 0 wrongly, and one that left ranks](launcher-agents-give-false-statuses.md)
 - [Two short outages ended every rank while the launcher's output was unread](leftovers-02-unread-output-and-an-outage.md)
 - [The launcher gave a host up too late, or too soon](leftovers-03-silent-hosts.md)
 - [The launcher waited for a stopped program behind a wrapper](leftovers-06-stopped-behind-a-wrapper.md)
@@ -400,6 +406,7 @@ names, so search the whole page too.
 - [A restarted script met the other ranks in the wrong program](new-restarted-script-in-the-wrong-program.md)
 - [Restarts were told that the job had ended, while its other ranks waited in `join`](new-roster-died-with-its-holders.md)
 - [A tomography job failed although its result was complete](new-tomography-late-replacement.md)
+- [An old keeper puts an unsettled entry back into the job folder (open)](old-keeper-puts-back-its-own-entry.md)
 - [One crash used up all restarts while the job folder was full](operations-01-full-folder-spends-restarts.md)
 - [A backup that was restored under a running keeper left a gap in the log](operator-13-restored-folder-stays-old.md)
 - [A restored backup named a dead keeper for good](operator-14-restored-folder-hides-keeper.md)
@@ -415,7 +422,9 @@ names, so search the whole page too.
 - [`retires_the_fewest` excused the partner of a victim's dead link](record-R65-either-end-of-a-dead-link.md)
 - [A rank on a host that passes no blocks was retired and restarted for ever](record-r18-bad-host-rejoins.md)
 - [A full job folder spent all restarts, and failed commits](recoveries-03-nearly-full-folder.md)
+- [`run_in_views` did not wait for a late keeper if `peer_timeout` was under a second](recovery-loop-guesses-no-keeper.md)
 - [Under mpirun with a keeper, an abort often printed no cause](restarts-04-abort-with-no-cause.md)
+- [Dropped commits that a rank brought back shifted the log's indices](restored-commits-shifted-the-log.md)
 - [Rounding cleared the suspicion of a dead rank, and a commit failed after 10.7 s](rounding-cleared-the-suspicion-of-a-dead-rank.md)
 - [Five faults in and beside the keeper's latest fixes](silences-01-faults-in-the-keepers-fixes.md)
 - [A cleaner of TMPDIR stopped restarts and later stages](sites-11-cleaner-of-tmpdir.md)
@@ -580,6 +589,7 @@ names, so search the whole page too.
 - [A majority that is always heard just too late hangs every receive](late-majority-hangs.md)
 - [A job that had lost every rank began again](launcher-03-job-starts-afresh.md)
 - [Lost standard error was no failure](launcher-05-lost-errors.md)
+- [A host's orderly reboot ended a job that a power cut did not](launcher-reboot-in-order-ends-job.md)
 - [A longer heartbeat delays a notice behind a relay that swallows](longer-heartbeat-delays-a-notice.md)
 - [Two lone programs in batch scripts collided on a port](new-batch-alone-takes-port.md)
 - [After a cut, the most urgent call-backs came last](new-call-backs-out-of-order.md)
@@ -615,7 +625,6 @@ names, so search the whole page too.
 
 ## Threads, buffers and memory
 
-- [A shard's call could wait for the next tick](shard-calls-a-dozing-node.md)
 - [A correct program got reports under ThreadSanitizer](052-thread-sanitizer.md)
 - [Short pieces of another user's truncated file raised SIGBUS](055-another-users-file.md)
 - [Borrowing a core kept schedulers from ending, and slowed lockstep programs](059-borrowing-a-core.md)
@@ -735,6 +744,7 @@ names, so search the whole page too.
 - [On NFSv3, a waiting process never saw a file](nfsv3-misses-a-file.md)
 - [A lone rank's second program never ran](operator-04-lone-rank-skips-a-program.md)
 - [A dropped `Pending` still hid three kinds of failure](programs-05-dropped-pending-hides-failures.md)
+- [A shard's call could wait for the next tick](shard-calls-a-dozing-node.md)
 - [An outage of 20 s ended a job that followed the manual](sites-12-switch-outage-ends-job.md)
 - [An outage of 22 to 30 s could end ranks](sites-15-outage-near-the-deadline.md)
 - [A job stayed slower after its first recovery](slower-after-a-recovery.md)
