@@ -126,6 +126,6 @@ struct Peer : Flows {
   }
 };
 
-static_assert(sizeof(Peer) <= 704, "an idle peer must stay cheap: see `IdleMemory`");
+static_assert(sizeof(Peer) <= 696, "an idle peer must stay cheap: see `IdleMemory`");
 
 }  // namespace landfall::protocol

@@ -82,7 +82,7 @@ void Bundler::open(const Operation& first) {
 void Bundler::close() {
   if (open_ == nullptr) return;
   Operation& whole = std::exchange(open_, nullptr)->whole;
-  ++context_.peer(whole.peer()).transfers;
+  ++context_.peer(whole.peer()).out.transfers;
   const Transfer transfer{.operation = &whole, .message_id = whole.id, .peer = whole.peer()};
   context_.host.tell_bulk([transfer](Bulk& bulk) { bulk.supplier().expose(transfer); });
 }
@@ -113,7 +113,7 @@ void Bundler::release(const Operation& whole, Bundle::Mask members,
     visit(send);
   }
   if (bundle.lent != 0) return;
-  --context_.peer(whole.peer()).transfers;
+  --context_.peer(whole.peer()).out.transfers;
   bundles_.erase(std::uint64_t{whole.id});
 }
 

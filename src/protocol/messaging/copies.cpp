@@ -79,7 +79,7 @@ void Copies::run(Operation& operation) {
 void Copies::begin(Peer& peer, Operation& operation) {
   assert(!operation.in_copy);
   operation.in_copy = true;
-  ++peer.transfers;
+  ++peer.out.transfers;
   if (operation.kind == Kind::send) {
     ++peer.out.copying;
   } else if (!operation.head && !operation.place) {
@@ -89,7 +89,7 @@ void Copies::begin(Peer& peer, Operation& operation) {
 
 void Copies::end(Peer& peer, Operation& operation) {
   operation.in_copy = false;
-  --peer.transfers;
+  --peer.out.transfers;
   if (operation.kind == Kind::receive) return operation.storage.reset();
   --peer.out.copying;
   if (operation.bad_buffer != BadBuffer::none) operation.storage.reset();

@@ -121,6 +121,8 @@ struct Outflow {
   /// Links sets this once the connection has long been the limit, as under a cap on each flow.
   bool overflows = false;
   bool failing = false;  ///< The session is over, and some of its operations have yet to fail.
+  /// Operations whose buffers are with the movers, receives too. It takes no room of its own here.
+  std::uint32_t transfers = 0;
 
   [[nodiscard]] bool has_parked_output() const {
     return !parked.empty() && (!refused || parked.front().probe_sequence < stale_before);
@@ -276,7 +278,6 @@ struct Inflow {
 struct Flows {
   Outflow out;
   Inflow in;
-  std::uint32_t transfers = 0;  ///< Operations whose buffers are with the movers.
 };
 
 }  // namespace landfall::protocol

@@ -105,7 +105,7 @@ class Messaging final : public Failures {
   /// Whether the peer has sends that wait for this node to post a receive.
   [[nodiscard]] bool keeps_waiting(const Peer& peer) const;
   /// Whether the movers have the buffer of any send to the peer or receive from it.
-  [[nodiscard]] static bool has_transfers_with(const Peer& peer) { return peer.transfers > 0; }
+  [[nodiscard]] static bool has_transfers_with(const Peer& peer) { return peer.out.transfers > 0; }
   /// False while a receive whose path is clear need not start a turn, since it could only wait.
   [[nodiscard]] bool could_use_a_receive() const;
   /// Any thread may ask it.

@@ -135,7 +135,7 @@ bool Outbox::lay_out_express(const Operation& send, wire::FrameWriter& writer) c
 
 void Outbox::expose(Peer& peer, Operation& send) {
   if (send.with_movers) return;
-  ++peer.transfers;
+  ++peer.out.transfers;
   const Transfer transfer{.operation = &send, .message_id = send.id, .peer = send.peer()};
   context_.host.tell_bulk([transfer](Bulk& bulk) { bulk.supplier().expose(transfer); });
   send.with_movers = true;
@@ -234,7 +234,7 @@ void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
   }
   bundler_.close();
   if (out.ready.empty()) out.allowance.end_run();
-  if (out.ready.empty() && peer.transfers == 0) out.overflows = false;
+  if (out.ready.empty() && peer.out.transfers == 0) out.overflows = false;
   if (out.is_clear() && (out.refused || out.probed)) {
     out.refused = out.probed = false;
     context_.sessions.send(peer, {.type = FrameType::caught_up});
@@ -259,7 +259,7 @@ bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& write
   const bool has_room = room_for(peer).allows(send.size) ||
                         (is_paced(peer, send) && !peer.out.is_overflow(send, context_.wall_time()));
   // As a record, it would pass the more urgent ones that have overflowed.
-  const bool follows_overflow = peer.out.overflows && peer.transfers > 0 && send.size > 0 &&
+  const bool follows_overflow = peer.out.overflows && peer.out.transfers > 0 && send.size > 0 &&
                                 send.priority < peer.out.usual_priority;
   // A record whose buffer is bad is announced, and then fails at both ends as a tile does.
   send.eager = !send.with_movers && send.bad_buffer == BadBuffer::none && has_room &&

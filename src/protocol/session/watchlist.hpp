@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <vector>
 
+#include <absl/container/fixed_array.h>
+
 #include "protocol/health/health.hpp"
 
 namespace landfall::protocol {
@@ -35,7 +37,7 @@ class Watchlist {
   }
   /// The next sweep looks at the peer.
   void attend(Rank rank) {
-    if (!std::exchange(entries_[rank].is_attended, true)) attended_.push_back(rank);
+    if (!std::exchange(is_attended_[rank], true)) attended_.push_back(rank);
   }
 
   void begin_sweep(Time now) {
@@ -61,7 +63,7 @@ class Watchlist {
       const Rank rank = sweep_.back();
       sweep_.pop_back();
       Entry& entry = entries_[rank];
-      entry.is_attended = false;
+      is_attended_[rank] = false;
       const auto [is_awaited, needs_attention] = review(rank);
       if (needs_attention) attend(rank);
       const Epoch epoch = is_awaited ? entry.epoch : FailureDetector::not_awaited;
@@ -76,10 +78,11 @@ class Watchlist {
     Epoch epoch = 1;
     Epoch told = FailureDetector::not_awaited;
     Time seen_at;
-    bool is_attended = false;  ///< It is in one of the two lists.
   };
 
   std::vector<Entry> entries_;
+  /// The rank is in one of the two lists. In an `Entry` this would take 8 bytes.
+  absl::FixedArray<bool, 0> is_attended_ = absl::FixedArray<bool, 0>(entries_.size(), false);
   std::vector<Rank> attended_;
   std::vector<Rank> sweep_;  ///< What is left of it, last first.
   Rank next_in_turn_ = 0;
