@@ -63,6 +63,39 @@ engine of 3628c505. Each peer has its best set-up of `bench/results/trials/fat.j
 - Saturated rows differ by up to a third between runs, while the floor's differ by under 10%. The host kept the machine
   waiting for 0.2 to 0.7% of its CPU time.
 
+## With shards and the new ready queues
+
+Thousands of records a second each way, from three alternating runs of b12d0ef8 and 98898b1e on a quiet host. The peers ran on the new
+`ThreadPool`, in four of their set-ups and not a full tuning. The best was UCX asleep on 8 lanes by peer, or within 2% of it.
+
+| Case | Before | After (range) | Best peer | Floor | Target |
+|---|---|---|---|---|---|
+| `150us` | 139 | 212 (209 to 220), on 3.3 cores | 182 | 235 | 225 on 3, missed |
+| `50us` | 81 | 465 (465 to 468) | 337 | 637 | 560, missed |
+| `64-peers` | 82 | 210 (209 to 212) | 182 | 225 | 200, met |
+| `32k` | 41 | 93 (92 to 94) | 97 | 110 | |
+| `tiles`, and their Gbit/s | 99, 23 | 154 (130 to 162), 20 (18 to 24) | 163, 25 | 203, 25 | 195 at 25, missed |
+| `one-tag` | 122 | 183 (172 to 187) | 183 | 235 | |
+| `one-tag-one-peer` | 133 | 136 (118 to 138) | | | |
+| `recovered` | 134 | 217 (215 to 218) | | | No slower, met |
+| `1ms` | 36.2 | 35.4 (35.3 to 35.7) | | | No loss, missed |
+| `star-fat`, over its work | 2.05 | 1.32 (1.31 to 1.36) | | | 1.2, missed |
+
+At 150 us we lose 0.43 of what the best peer loses to the floor. What stands in the way:
+
+- **CPU for each record.** At 50 us, 7 of the 24 cores go to 465,000 records, which is 15 us each against a roofline of 5.1.
+- **Tiles beside shards.** That row has the widest range, and its tiles do not keep their rate. It has not been profiled.
+- **Long tasks lost 2%.** At 1 ms, the cores outside tasks went from 1.0 to 1.9. The cause has not been traced.
+
+The gate's other 36 rows ran three times a side, at 4b0cafc5, with right answers. `cg-2x16` gained 14%, `rate-3-senders` 19%, and the p99 of `tiles-10g` 38%. Four rows lost:
+
+| Row | Before | After | Cause |
+|---|---|---|---|
+| `early`, the receiver's growth in MiB | 28 | 64 | Probably that messages of 32 KiB now arrive unasked, and fill the early budget |
+| `seismic-2x16-long`, s and p99 in ms | 5.69, 1.6 | 5.96, 4.3 | The runner no longer reserves two cores. With none the old code took 5.97, and with two the new took 5.67 (5.64 to 6.12) |
+| `start-512`, s | 0.74 | 0.93 | Mostly the shards: 0.77 with `LANDFALL_SHARDS=1`, against 0.88 and the old code's 0.72 |
+| `chain-record`, s | 0.95 | 1.00 | Unknown, and not the shards. A second series gave 0.93 and 0.97 (0.94 to 1.13) |
+
 ## What the trial found, for the work that follows
 
 | Design, at 150 us and 50 us | Thousands of records a second |

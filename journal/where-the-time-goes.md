@@ -63,7 +63,7 @@ so the split between the two kinds of waiting is rough.
   The mean hub was idle for over a third. The same job took 45 to 49 s [on other days](on-512-machines.md).
 - **So the cure is to move a slow host's work,** which needs drains and spares. No cheaper message can win back more than the progress threads' 7% of a hub.
 - **The two runs do not compare the two versions.** Hosts took more away during the slower one. A third run, of the newer code, took 105.6 s although a fault cost it about 18 s.
-  Ranks of 2 cores use no shards, so no gain was expected. The gate has to say whether anything was lost.
+  Ranks of 2 cores use no shards, so no gain was expected. On one host, `seismic-8x4-long` is level.
 
 On 8 machines the picture is the same, with one hub. With 2 cores the job took 47.7 s, and 34.3 s with its tiles shrunk to records. In the latter the hub was idle for 2% of the time, and its host took 18%.
 Bare TCP into that hub carried 2.8 to 3.4 Gbit/s, which allows 13 s. With 4 cores the job took 22.1 s. So the hub's cores limit it, and not its link.

@@ -441,6 +441,7 @@ names, so search the whole page too.
 - [A copy of the folder from before a late keeper forked the log](standby-13-late-keepers-early-copy.md)
 - [An abort was forgotten if the keeper was down or unsure](standby-14-abort-is-forgotten.md)
 - [A group in a shrunk view waited for the dead rank](store-04-group-in-shrunk-view.md)
+- [After a takeover, a vacant rank's replacement was refused (open)](unbacked-replacement-shuts-a-rank-out.md)
 - [Each view kept 3.5 KB](user-05-views-keep-memory.md)
 - [A stopped rank on a healthy host was never restarted](user-06-stopped-rank-not-restarted.md)
 - [One fault after another started the clock again](verdict-03-each-step-had-its-own-clock.md)
@@ -733,6 +734,7 @@ names, so search the whole page too.
 - [A firewall's resets passed for a crash](R29-resets-pass-for-a-crash.md)
 - [A failure that `main` returns past its node becomes 79 (open)](endings-11-return-3-becomes-79.md)
 - [Five regressions from the adapters' last fixes](frames-five-regressions.md)
+- [An idle peer passed a kilobyte again](idle-peer-passes-a-kilobyte-again.md)
 - [An `operator new` that calls no handler makes a shortage fatal (open)](known-new-without-a-handler.md)
 - [In a container, each rank ran as a job of one](leads-09-cleared-environment.md)
 - [Handlers with room waited for a tick, and two outcomes were wrong](new-handlers-not-woken.md)
