@@ -61,7 +61,7 @@ so the split between the two kinds of waiting is rough.
 - **The job takes 3.8 times its limit, and the tail is not why.** It is 2% at most, since each step waits for its neighbours and so all ranks finish together.
 - **Most machines wait, and a few hubs set the pace.** The same hub was the busiest in both runs. It was idle for 7% of the time, and its host took over half of its cores.
   The mean hub was idle for over a third. The same job took 45 to 49 s [on other days](on-512-machines.md).
-- **So the cure is to move a slow host's work,** which needs drains and spares. No cheaper message can win back more than the progress threads' 7% of a hub.
+- **So the cure is to move a slow host's work,** which needs drains and spares. Cheaper messages come second: the progress threads take 7% of a hub, and the kernel and the tunnel up to 30%.
 - **The two runs do not compare the two versions.** Hosts took more away during the slower one. A third run, of the newer code, took 105.6 s although a fault cost it about 18 s.
   Ranks of 2 cores use no shards, so no gain was expected. On one host, `seismic-8x4-long` is level.
 
