@@ -10,6 +10,20 @@ The largest cluster to be had has 2,048 cores, so the user's 512 machines get 4 
 scripts are rehearsed on 8 of them, which also gives a small job to compare with. Two patterns that are hard
 at this size run afterwards: `all-pairs`, in which every pair talks, and `cg`, whose sums wait for every rank.
 
+A second question came from the rehearsal: on 8 machines, is the limit the hub's link, or the hops? One host has
+no such link. So 8 machines measure bare TCP into a hub, and run the job with and without its tiles.
+
+## The first try on 500 machines failed, by my mistake
+
+Only 500 machines could be had, so 488 of 4 cores held one rank, and 12 of 8 cores two. I gave each rank 110 s. But
+preparing a part took up to 66 s longer on some machines than on others, so the first ranks reached their limit 35 s
+into the run, and the rest failed with them. I had also chained the cluster's return to the run, and so could not try
+again. That cost 355 core-hours. **Prepare in a step of its own, and read the result before giving machines back.**
+
+What it did show: in those 35 s the median machine was 75 to 85% idle, so 2 cores would do as well. One link of the
+network's own was silent, and its pair took a detour. Bare TCP between 250 pairs had a hop of 0.98 ms for 4 KiB
+(0.6 to 3.1), and a single stream carried 1.1 Gbit/s (0.2 to 2.3).
+
 So the second try takes 500 machines of 2 cores. It runs the code from before this round's speed work and today's, and then
 today's under one agent on each host, with checkpoints and a killed rank: no more than 64 hosts have run agents so far.
 
