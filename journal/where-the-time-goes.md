@@ -18,7 +18,7 @@ no such link. So 8 machines measure bare TCP into a hub, and run the job with an
 Only 500 machines could be had, so 488 of 4 cores held one rank, and 12 of 8 cores two. I gave each rank 110 s. But
 preparing a part took up to 66 s longer on some machines than on others, so the first ranks reached their limit 35 s
 into the run, and the rest failed with them. I had also chained the cluster's return to the run, and so could not try
-again. That cost 355 core-hours. **Prepare in a step of its own, and read the result before giving machines back.**
+again. That cost 355 core-hours, and the two patterns never ran. **Prepare in a step of its own, and read the result before giving machines back.**
 
 What it did show: in those 35 s the median machine was 75 to 85% idle, so 2 cores would do as well. One link of the
 network's own was silent, and its pair took a detour. Bare TCP between 250 pairs had a hop of 0.98 ms for 4 KiB

@@ -13,6 +13,7 @@ names, so search the whole page too.
 - [Five tests failed once each on crowded cores](ci-03-tests-that-failed-on-crowded-cores.md)
 - [`inspect` pushes to a ready queue after its node is gone](ci-04-push-after-the-node-is-gone.md)
 - [A test of a stopped relay waited for a `close` of up to 19 minutes](ci-05-close-waits-for-a-killed-relay.md)
+- [A test gave thousands of pending receives one buffer](ci-offers-share-a-buffer.md)
 - [A test of the launcher took another process for its rank](ci-reused-process-id.md)
 - [The test of the send window raced with its own set-up](new-send-window-test-raced.md)
 - [Simulated programs waited for a rank that had closed](new-simulated-views-wait-for-a-closed-rank.md)

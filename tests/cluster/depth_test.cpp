@@ -344,13 +344,13 @@ std::size_t records_ahead(const Bench& bench) {
 TEST_P(Depth, ReceivingFromAnyOfManyRefusedSenders) {
   Scenario job(cast());
   const auto measured = [](const Bench& bench) {
-    Bytes buffer(4 * kib);
+    std::vector<Bytes> buffers(records_ahead(bench), Bytes(4 * kib));
     const std::size_t before = resident_bytes();
     be_run_ahead_of(bench);
     const Outcomes outcomes;
     bench.measure("receive from any rank", [&] {
       bench.repeat(records_ahead(bench), [&](std::size_t i) {
-        bench.node.receive(Sources::any(), records_ahead(bench) - 1 - i, buffer, outcomes);
+        bench.node.receive(Sources::any(), records_ahead(bench) - 1 - i, buffers[i], outcomes);
       });
       EXPECT_TRUE(outcomes.reach(records_ahead(bench), ErrorCode::ok));
     });
@@ -388,11 +388,12 @@ TEST_P(Depth, SubscribingToEveryTag) {
 TEST_P(Depth, HandlingOffers) {
   Scenario job(cast());
   const auto measured = [](const Bench& bench) {
-    Bytes buffer(4 * kib);
+    std::vector<Bytes> buffers(records_ahead(bench), Bytes(4 * kib));
     be_run_ahead_of(bench);
     const Outcomes outcomes;
+    std::atomic<std::size_t> accepted = 0;
     bench.measure("accept offers", [&] {
-      bench.node.on_offer({}, [&](Offer offer) { offer.accept(buffer, outcomes); });
+      bench.node.on_offer({}, [&](Offer offer) { offer.accept(buffers.at(accepted++), outcomes); });
       EXPECT_TRUE(outcomes.reach(records_ahead(bench), ErrorCode::ok));
     });
   };
