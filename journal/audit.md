@@ -110,7 +110,7 @@ new seeds. Every test that `docs/promises.md` and `docs/testing.md` name exists.
 |---|---|---|
 | A stopped sender's kernel went on sending up to 2 MiB of records, and each byte passed for life | By reading, then 12.4 s to the error at 2 Mbit/s and 7.8 s at 8 | Fixed in b5992ff: a control socket holds 128 KiB unsent. `SlowLink.DoesNotHide` |
 | The fair grant went to the sender that had waited longest, so a routine message starved behind its own sender's urgent ones | Seed 9411 on 8 overloaded machines: 77 kB waited 60.7 s as its sender's oldest | Fixed in 5f5a3b3. In the same run again, the longest such wait was 7.5 s. `SlowLink.StarvesNo` |
-| Six new seeds of the simulator fail | Of two million. The first two million had guided the fixes, so their passing said less than it seemed | Open: see [the list](../docs/simulation.md). They came after the library was frozen, and none gives a wrong message |
+| Six new seeds of the simulator fail | Of two million. The first two million had guided the fixes, so their passing said less than it seemed | Open: see [the list](../docs/internals/simulation.md). They came after the library was frozen, and none gives a wrong message |
 
 The first test for the starvation was wrong: its urgent tile was the older message. The second passed on
 the bad code, for a reason that was not found. A stream of 200 KiB blocks fails every time.

@@ -13,7 +13,7 @@ gained, and gave a plan for them.
 
 What sank the earlier trials with helper threads was that each byte crossed between two cores. What sank "every record pulled" was a
 grant, a notice and a wake-up for each. A bundle has neither: only a mover touches the bytes, and 64 messages share one pull.
-[The design](../docs/design/bundles.md) says how it works. Two simpler forms were rejected on paper:
+[The design](../docs/internals/bundles.md) says how it works. Two simpler forms were rejected on paper:
 
 - **All or nothing,** with a bundle dissolved unless every member has a receive. Once the receiver's worker is the limit, most messages are early.
 - **A copy at the sender,** which would make partial release unnecessary. It puts a third of the bytes' cost back on the engine.

@@ -4,7 +4,7 @@
 
 `join` gave up on silent ranks after 4 s, and left them to their leases. A lease cannot cover a rank that still hears
 the old process, one that is stopped between its check and its push, or one whose clocks miss a pause.
-[The design](../docs/design/log.md#fences-and-the-roll-call) has the rule that took its place, as [the log](one-log.md) has since changed it. `tests/model/fence.pml` checked it
+[The design](../docs/internals/log.md#fences-and-the-roll-call) has the rule that took its place, as [the log](one-log.md) has since changed it. `tests/model/fence.pml` checked it
 before it was code.
 
 ## Options

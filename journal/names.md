@@ -17,7 +17,7 @@ kinds of note from the launcher. No guess can work: two rounds of a loop look th
 ## The design
 
 A job's name is its id or folder and a stage that the user gives. A name is used once. See
-[joining](../docs/joining.md#names).
+[joining](../docs/reference/joining.md#names).
 
 `tests/model/names.pml` was written first. It has three ranks whose scripts run two programs, with
 skips, retries, kills and two restarts.

@@ -17,7 +17,7 @@ known issues came from that, such as a finished job that failed because its fold
 ## What was chosen
 
 An agent is each rank's parent, and has one link to a supervisor beside the keeper.
-[The design](../docs/design/agents.md) has the rules. These options were weighed, on paper unless a number is given.
+[The design](../docs/internals/agents.md) has the rules. These options were weighed, on paper unless a number is given.
 
 | Question | Options | Choice |
 |---|---|---|

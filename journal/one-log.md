@@ -9,7 +9,7 @@ could replace the other, and a rank that was stopped behind a refusing firewall 
 
 ## What was built
 
-[The log](../docs/design/log.md). These were the choices within it.
+[The log](../docs/internals/log.md). These were the choices within it.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|

@@ -6,7 +6,7 @@ by *processes*, which come and go between views.
 
 **The rule.** From the moment that a process begins to leave, nobody counts on one of its images until
 it has given that image to processes that stay, on two hosts. Only a process's own answer shows that
-it stays. [The design](../docs/design/checkpoints.md#leaving-before-finish) has the steps.
+it stays. [The design](../docs/internals/checkpoints.md#leaving-before-finish) has the steps.
 
 **What went.** The choice `sheltered`, the receive that watched each leaver, `give_up`, the final and
 the provisional leave, the second round, the list of what had been offered, and the heir's wait for

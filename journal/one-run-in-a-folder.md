@@ -3,7 +3,7 @@
 The log fences the processes of one run, and nothing fenced two runs. The rule had to hold with any
 process paused between any two file operations. It also had to leave a run that only restores
 without a single write, need no step by hand after a kill, and be atomic on NFS and Lustre.
-[The design](../docs/design/checkpoints.md#in-a-folder) has the result. Only the last option below
+[The design](../docs/internals/checkpoints.md#in-a-folder) has the result. Only the last option below
 was built. The others fell to the schedule given beside each.
 
 | Option | Why not |

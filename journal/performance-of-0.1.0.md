@@ -7,7 +7,7 @@ system that sleeps: see [measuring as the user runs](measuring-as-the-user-runs.
 
 Landfall against Open MPI 5.0.11, UCX 1.22.0 and ZeroMQ 4.3.5, all over TCP. In every table,
 "advantage" is the ratio of medians to the best peer set-up for that case: above 1, Landfall is
-better, and below 1 it loses. [benchmarks.md](../docs/benchmarks.md) has the method and the options.
+better, and below 1 it loses. [benchmarks.md](../docs/internals/benchmarks.md) has the method and the options.
 
 ## Targets
 
@@ -34,7 +34,7 @@ better, and below 1 it loses. [benchmarks.md](../docs/benchmarks.md) has the met
 
 ## Task graphs
 
-`bench/compare graph`: the [benchmark graphs](../docs/graphs.md) on 10 Gbit/s links, on 8 ranks of 4 cores
+`bench/compare graph`: the [benchmark graphs](../docs/reference/graphs.md) on 10 Gbit/s links, on 8 ranks of 4 cores
 and on 2 ranks of 16.
 
 | Run time / lower bound | Landfall | best peer | plain MPI | advantage |
@@ -479,7 +479,7 @@ Measured at commit 21b4d1e, 32 cores of AMD EPYC, Linux 7.3.0.
 10 Gbit/s link. Of the peers only UCX takes part: by default `mpirun` ends the whole job when a rank
 dies, and ZeroMQ has no pending operations to fail. UCX gets no figure, because it leaves a receive
 pending for good. The present detector reports a stop or a cut
-[after about 7.7 s](../docs/design/failures.md#noticing-a-failure), later than 0.1.0 does here.
+[after about 7.7 s](../docs/internals/failures.md#noticing-a-failure), later than 0.1.0 does here.
 
 | Seconds to the last error | Landfall | best peer | plain MPI | advantage |
 | --- | --- | --- | --- | --- |
@@ -535,7 +535,7 @@ Measured at commit 21b4d1e, 32 cores of AMD EPYC, Linux 7.3.0.
 Nine virtual machines of 4 cores, joined by tunnels with round trips of about 2 ms and heavy jitter, at
 `649b6fc`. Medians and ranges of three alternating runs, with a clock error of 1 to 2 ms. Each peer
 sleeps and has a connection of its own for records, but was not tuned for these machines. All runs of
-a graph gave the same digest. [benchmarks.md](../docs/benchmarks.md#on-separate-machines) has the set-up.
+a graph gave the same digest. [benchmarks.md](../docs/internals/benchmarks.md#on-separate-machines) has the set-up.
 
     graph --case CASE --cores 4 --workers 4
       UCX     --wait sleep --record-lane 64k

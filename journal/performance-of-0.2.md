@@ -17,7 +17,7 @@ and `bench graph` now gives a lower bound on shaped links.
   comes out of its rank's cores. Only Landfall checksums and confirms.
 - Workers are unpinned and at default priority, and tasks make no system call. Landfall has its
   defaults and a plain ready queue, which never calls into it. In the column "Cooperating",
-  [idle workers sleep on the sockets](../docs/schedulers.md). The peers have no such mode here.
+  [idle workers sleep on the sockets](../docs/guide/schedulers.md). The peers have no such mode here.
 - Links are network namespaces shaped to 10 Gbit/s, unless stated. The kernel's work for them runs on the
   ranks' cores.
 - A figure is the median of three alternating runs, and Landfall's range is in brackets. An empty cell
@@ -26,12 +26,12 @@ and `bench graph` now gives a lower bound on shaped links.
   [an earlier round of trials](comparison.md#every-set-up-tried). Where that one spins or naps, the
   best that sleeps may follow it. The chains of other sizes or with `-2ms` ran only beside sleeping peers.
 
-`landfall bench SCENARIO --case CASE` runs any row. [Benchmarks](../docs/benchmarks.md#the-performance-page)
+`landfall bench SCENARIO --case CASE` runs any row. [Benchmarks](../docs/internals/benchmarks.md#the-performance-page)
 says how to retake the page.
 
 ## Task graphs
 
-Seconds for the [benchmark graphs and solvers](../docs/graphs.md#generating) of `graph`, on 8 ranks of 4 cores or
+Seconds for the [benchmark graphs and solvers](../docs/reference/graphs.md#generating) of `graph`, on 8 ranks of 4 cores or
 2 of 16. "Ideal links" is the same scheduler, simulated with free messaging. A system's *loss* is its time
 beyond that. "First commit" is the library of `d575b9c`, the first that ran a graph.
 
@@ -55,7 +55,7 @@ beyond that. "First commit" is the library of `d575b9c`, the first that ran a gr
 
 ## One kind of traffic at a time
 
-Seconds for the [patterns](../docs/graphs.md#patterns) of `graph`, on 8 ranks of 4 cores except as follows.
+Seconds for the [patterns](../docs/reference/graphs.md#patterns) of `graph`, on 8 ranks of 4 cores except as follows.
 
 - `-2ms` adds that round trip, which the ideal time leaves out.
 - `open-chain` runs between two of 66 ranks that share all cores.

@@ -3,7 +3,7 @@
 ## The problem
 
 On a rank of 24 cores with 16 peers, one thread did 6.4 us of serial work for each record in and out, and tasks of 150 us
-took twice as long as their work ([fat-rank.md](fat-rank.md)). [docs/design/shards.md](../docs/design/shards.md) describes
+took twice as long as their work ([fat-rank.md](fat-rank.md)). [docs/design/shards.md](../docs/internals/shards.md) describes
 the result.
 
 ## By peer or by tag

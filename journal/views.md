@@ -8,7 +8,7 @@ ranks. An earlier recovery call (in patches/unshipped-features.patch) agreed amo
 
 ## What was built
 
-[Views](../docs/design/views.md), as entries in the log. These were the choices.
+[Views](../docs/internals/views.md), as entries in the log. These were the choices.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|

@@ -3,7 +3,7 @@
 Three known issues and five model-made finds came from the same two gaps. A failed `restore`
 licensed the next save to delete what was there, and an empty folder meant both "not begun" and
 "finished". One code, `bad_checkpoint`, also meant "damaged", "not now" and "this save failed", so
-no program could act on it. [The design](../docs/design/checkpoints.md#in-a-folder) has the result.
+no program could act on it. [The design](../docs/internals/checkpoints.md#in-a-folder) has the result.
 
 ## After a failed `restore`
 

@@ -7,7 +7,7 @@
 and never if both holders of a part had gone.
 
 **Fix.** The member hands its images over before it leaves, in `close`, `exit` and `~Checkpoints`.
-[The design](../../docs/design/checkpoints.md#leaving-before-finish) has the steps.
+[The design](../../docs/internals/checkpoints.md#leaving-before-finish) has the steps.
 
 **Test.** `handover_test.cpp`, and both scripts. The older tests of losses now close a node from its
 control thread, which hands nothing over. Otherwise they would no longer lose anything.

@@ -9,7 +9,7 @@
 | How it failed | Why |
 |---|---|
 | Nothing happened for 60 s, which failed CI | Memory never ran out. A snapshot showed 145 to 156 MB of early bytes, which is 640 for each of the 200,000 messages and only about 5,000 payloads. The rest had only been announced, and fitted into the arena |
-| An abort after 7 s, as [the manual](../../docs/threading.md#running-out-of-memory) says | A starting thread mapped its arena while the limit was set. The use was 64 MiB over the limit, so the reserve of 16 MiB made no room |
+| An abort after 7 s, as [the manual](../../docs/reference/threading.md#running-out-of-memory) says | A starting thread mapped its arena while the limit was set. The use was 64 MiB over the limit, so the reserve of 16 MiB made no room |
 | An abort at once | In the one run that printed it, threads that were still starting had no arena and could allocate nothing |
 
 **Wrong guesses.** That one turn's arrivals had used up the reserve. That the shortage came before the receive was known. That

@@ -68,7 +68,7 @@ struct Survey {
 /// proves that a file is missing or damaged, and otherwise `try_again`.
 ///
 /// A process may be paused anywhere in these, and wake when others have gone on. So each change is
-/// one rename of a name that never comes again. docs/design/checkpoints.md has the rules.
+/// one rename of a name that never comes again. docs/internals/checkpoints.md has the rules.
 class Folder {
  public:
   Folder(std::filesystem::path path, Subject subject)

@@ -10,7 +10,7 @@
 namespace landfall::checkpoint {
 
 /// Keeps one rule: from the moment that a process begins to leave, nobody may count on its images
-/// until it has given them to processes that stay. docs/design/checkpoints.md has the steps.
+/// until it has given them to processes that stay. docs/internals/checkpoints.md has the steps.
 class Handover : public std::enable_shared_from_this<Handover> {
  public:
   /// A node has one, which lasts from `serve` until the node closes.

@@ -12,7 +12,7 @@
 #include "wire/layout.hpp"
 
 /// An image is one part of one checkpoint as a run of bytes, as a file has it.
-/// docs/design/checkpoints.md gives the format.
+/// docs/internals/checkpoints.md gives the format.
 namespace landfall::checkpoint {
 
 /// Names a checkpoint.

@@ -16,7 +16,7 @@ inline constexpr std::string_view two_levels_note = "LFCKPT3 saved ";
 /// Empty if the note is of any other commit.
 std::optional<Label> label_in(std::string_view note);
 
-/// What a process tells `landfall retire` about its copies. docs/design/checkpoints.md has the
+/// What a process tells `landfall retire` about its copies. docs/internals/checkpoints.md has the
 /// format. A process that has never kept any answers with no bytes.
 struct Inventory {
   bool saves_in_memory = false;  ///< It has restored, with no folder.

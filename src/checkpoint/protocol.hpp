@@ -15,7 +15,7 @@
 namespace landfall::checkpoint {
 
 /// The calls of `Checkpoints`, as one member's steps on one thread. They block, and throw
-/// `Exception`. docs/design/checkpoints.md gives the reasons for their order.
+/// `Exception`. docs/internals/checkpoints.md gives the reasons for their order.
 class Protocol {
  public:
   /// `run` is random, and the same in all processes of this run.

@@ -24,7 +24,7 @@ struct Standing {
 };
 
 /// What the members of one run do to their folder together. All call these in the same order, and
-/// all get the same error. docs/design/checkpoints.md gives the reasons for each step.
+/// all get the same error. docs/internals/checkpoints.md gives the reasons for each step.
 class SharedFolder {
  public:
   /// `run` is random, and the same in all processes of this run. Throws if there is no subject.

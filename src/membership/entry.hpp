@@ -9,7 +9,7 @@
 
 namespace landfall::membership {
 
-/// One step in the history of a launch. docs/design/log.md gives the format.
+/// One step in the history of a launch. docs/internals/log.md gives the format.
 struct Entry {
   /// The numbers are stored, so only append.
   enum class Kind : std::uint16_t {

@@ -20,7 +20,7 @@ using OwnHost = std::function<bool(const wire::HostAddress&)>;
 enum class CallResult : std::uint8_t { running, joining, gone_from_its_address };
 
 /// A keeper's right to decide for one job, although other keepers may have come before it and may
-/// come after it. It makes no calls and reads no clock. See docs/design/views.md, and
+/// come after it. It makes no calls and reads no clock. See docs/internals/views.md, and
 /// tests/model/majority.pml.
 ///
 /// A rank *pledges* itself to one keeper at a time, in rising terms. A keeper is *sure* of its log

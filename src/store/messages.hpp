@@ -11,7 +11,7 @@
 #include "landfall/store.hpp"
 #include "node/site.hpp"
 
-// What the stores of a job say to each other. docs/design/store.md shows the exchanges.
+// What the stores of a job say to each other. docs/internals/store.md shows the exchanges.
 
 namespace landfall::store {
 

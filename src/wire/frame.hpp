@@ -10,7 +10,7 @@
 
 namespace landfall::wire {
 
-/// docs/wire-format.md gives the fields that each type uses.
+/// docs/internals/wire-format.md gives the fields that each type uses.
 enum class FrameType : std::uint8_t {
   // About one control connection. These are not numbered, and die with it.
   sync = 1,

@@ -11,7 +11,7 @@
 namespace landfall::wire {
 
 /// Counts whether one side has most of a job, so that no two sides can both go on. The caller adds
-/// each rank that counts, once. docs/design/log.md says which those are, and
+/// each rank that counts, once. docs/internals/log.md says which those are, and
 /// tests/model/majority.pml checks it.
 class Majority {
  public:

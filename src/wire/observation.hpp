@@ -17,7 +17,7 @@ enum class Question : std::uint8_t {
   start_trace,  ///< Answered with nothing.
   trace,        ///< The `TracedTransfer`s that the rank has kept, oldest first. Ends a trace.
   nothing,
-  copies,  ///< Of checkpoints in memory. See docs/design/checkpoints.md.
+  copies,  ///< Of checkpoints in memory. See docs/internals/checkpoints.md.
 };
 
 /// A rank samples or traces for this long after it was last asked to.

@@ -354,7 +354,7 @@ TEST_P(Depth, ReceivingFromAnyOfManyRefusedSenders) {
       });
       EXPECT_TRUE(outcomes.reach(records_ahead(bench), ErrorCode::ok));
     });
-    // As docs/sizing.md counts: the budget, each operation, and each connection.
+    // As docs/reference/sizing.md counts: the budget, each operation, and each connection.
     const std::size_t allowed =
         Options{}.early_budget_bytes + bench.depth * kib + bench.node.size() * (96 * kib) + 8 * mib;
     fmt::print("memory grew by {} MiB\n", (peak_resident_bytes() - before) / mib);

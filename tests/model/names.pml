@@ -1,4 +1,4 @@
-/* How jobs are named and founded (docs/joining.md).
+/* How jobs are named and founded (docs/reference/joining.md).
  *
  * Each rank is a script that runs two programs in turn. It may skip a program, try one again, be
  * killed at any point, or be restarted by a launcher. A report outlives its sender, so a job can be

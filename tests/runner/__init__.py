@@ -1,1 +1,1 @@
-"""The runner of all tests. See docs/testing.md."""
+"""The runner of all tests. See docs/internals/testing.md."""

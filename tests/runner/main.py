@@ -1,4 +1,4 @@
-"""Runs tests that are already built, each on cores of its own. See docs/testing.md.
+"""Runs tests that are already built, each on cores of its own. See docs/internals/testing.md.
 
 A step is release (the default), asan, tsan, tidy, faults, or a name in .ci/steps, and `all` stands
 for them all. The words after `faults` name its groups or scripts.

@@ -9,7 +9,8 @@
 #include "launch/link.hpp"
 
 // A detached job's `landfall run` is on the job's first host, and prints into files there. Its user
-// starts and follows it through an agent that runs no rank. docs/running.md lists the files.
+// starts and follows it through an agent that runs no rank. docs/reference/running.md lists the
+// files.
 namespace landfall::launch {
 
 struct DetachedSpec {

@@ -9,7 +9,8 @@
 #include "membership/history.hpp"
 
 // A job's exit status, as a function of how its processes ended and of its log. Each failure
-// counts until the log shows that the job has made up for it. docs/running.md has the rules.
+// counts until the log shows that the job has made up for it. docs/reference/running.md has the
+// rules.
 namespace landfall::launch {
 
 /// How one process of a rank ended.

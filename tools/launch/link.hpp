@@ -11,7 +11,7 @@
 #include "landfall/types.hpp"
 #include "os/descriptor.hpp"
 
-// What an agent and its supervisor say to each other. docs/design/agents.md has the reasons.
+// What an agent and its supervisor say to each other. docs/internals/agents.md has the reasons.
 namespace landfall::launch {
 
 struct Message {

@@ -9,7 +9,7 @@
 namespace landfall::protocol {
 
 /// Small messages of one peer and channel, which the movers carry as if they were one tile. Each
-/// member is lent for as long as it points here. See docs/design/bundles.md.
+/// member is lent for as long as it points here. See docs/internals/bundles.md.
 struct Bundle {
   /// Has a bit for each member, by its index.
   using Mask = std::uint64_t;

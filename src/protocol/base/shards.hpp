@@ -33,7 +33,7 @@ class BriefMutex {
   pthread_mutex_t mutex_ = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP;
 };
 
-/// Lets several threads serve the peers of one engine. See docs/design/shards.md.
+/// Lets several threads serve the peers of one engine. See docs/internals/shards.md.
 ///
 /// Each peer's state is in a *slice* for good, and while the engine is *split*, each slice belongs
 /// to a shard. The node *lends* the shards to their threads, which handle the everyday messages of

@@ -16,7 +16,7 @@ class Messaging;
 class Sessions;
 
 /// A node's own part in the job's views: it ends the present one, and gets back into session with
-/// the processes of the next. The keeper decides who those are. See docs/design/views.md.
+/// the processes of the next. The keeper decides who those are. See docs/internals/views.md.
 ///
 /// Each `holders` below has the process that holds each rank according to the log, or a vacancy.
 class Views {

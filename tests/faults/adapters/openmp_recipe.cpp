@@ -1,5 +1,5 @@
-// The recipe of docs/schedulers.md#openmp on rank 1, once for each round. Each of rank 0's blocks
-// is too large for its receive, so each round must fail.
+// The recipe of docs/guide/schedulers.md#openmp on rank 1, once for each round. Each of rank 0's
+// blocks is too large for its receive, so each round must fail.
 #include <atomic>
 #include <cstdio>
 #include <cstdlib>

@@ -1,5 +1,5 @@
-// The recipe of docs/schedulers.md#openmp on rank 1, with a team of four. Its callback also sends
-// an answer, and waits for that with block_on, so two workers stay free. With the argument 1,
+// The recipe of docs/guide/schedulers.md#openmp on rank 1, with a team of four. Its callback also
+// sends an answer, and waits for that with block_on, so two workers stay free. With the argument 1,
 // `finish` is called only once that wait has ended.
 #include <unistd.h>
 

@@ -1,6 +1,6 @@
-// The recovery loop of docs/checkpoints.md, for a state that moves between parts: a block for each
-// particle. particles FOLDER LAST_STEP [STEP PART]: from STEP on, that part has no particles left.
-// It calls `finish` if FINISH is set.
+// The recovery loop of docs/reference/checkpoints.md, for a state that moves between parts: a block
+// for each particle. particles FOLDER LAST_STEP [STEP PART]: from STEP on, that part has no
+// particles left. It calls `finish` if FINISH is set.
 #include <unistd.h>
 
 #include <cstdlib>

@@ -41,7 +41,7 @@ void commit(const View& view, std::uint64_t step) {
   block_on_success([&](auto then) { view.commit({.number = step}, std::move(then)); });
 }
 
-// The loop of docs/checkpoints.md.
+// The loop of docs/reference/checkpoints.md.
 void in_views(const Node& node, const auto& work) {
   for (;;) {
     const View view = next_view(node);

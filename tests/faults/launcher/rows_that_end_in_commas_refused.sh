@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A model-made test of docs/graphs.md: "A file may still end every row with a comma". The ranks count
+# A model-made test of docs/reference/graphs.md: "A file may still end every row with a comma". The ranks count
 # from 1, or the blocks have 512 bytes. CONTROL: the rows lack that comma.
 source "$(dirname "$0")/../harness/hosts.sh"
 if control; then end=; else end=,; fi

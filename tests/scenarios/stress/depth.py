@@ -145,7 +145,7 @@ def many_receives_from_any_source(count: int, size: int = 512) -> str:
     job[0].receive("any", 0, RECORD, each * len(senders), step=1)
     expect_drained(senders, 100)
     growth = job[0].memory_mib("VmHWM") - peak_before
-    expect(growth < count * 5 / 1024 + 128, "memory is far beyond the buffers and docs/sizing.md")
+    expect(growth < count * 5 / 1024 + 128, "memory is far beyond the buffers and sizing.md")
     return job.end_healthy(
         f"{now() - began:.1f} s, {growth:.0f} MiB more, {job.bystander_figure(1)}"
     )

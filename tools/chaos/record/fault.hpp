@@ -51,7 +51,8 @@ struct Fault {
 std::vector<Rank> ranks_in(RankSet set);
 std::string name_of(Fault::Kind kind);
 
-/// One JSON array, as docs/chaos.md shows. Throws, naming the entry, on one that is not valid.
+/// One JSON array, as docs/internals/chaos.md shows. Throws, naming the entry, on one that is not
+/// valid.
 std::vector<Fault> read_faults(const std::filesystem::path& path);
 void write_faults(const std::filesystem::path& path, const std::vector<Fault>& faults);
 

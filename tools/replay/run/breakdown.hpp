@@ -51,7 +51,7 @@ struct RankTimes {
   std::uint64_t disk_bytes = 0;
 };
 
-/// The tables of docs/graphs.md, in Markdown.
+/// The tables of docs/reference/graphs.md, in Markdown.
 std::string breakdown_text(const Report& report, const Percentiles& tiles,
                            std::span<const RankTimes> ranks);
 
