@@ -35,6 +35,13 @@ struct Answer {
 ///
 /// A callback that is given straight to one of Landfall's calls needs no worker, so any worker may
 /// wait. Other threads also wait for the earlier callbacks of a queue that keeps their order.
+///
+/// That goes for a `ThreadPool` of one, an `OrderedQueue`, a `starpu::Queue`, and the program's own
+/// queue unless its `worker_count` is two or more or it overrides `owes_callbacks_in_order`. Such a
+/// wait takes its turn in the queue, and so needs a free worker. Landfall knows the workers of the
+/// program's own queue, and oneTBB's below an `OrderedQueue`, only while they are inside a
+/// callback. If their tasks wait, override `has_worker`. On any other queue, earlier callbacks may
+/// not have started when this returns.
 template <typename Result = Completion, typename Post>
 Result block_on(Post post) {
   InboxWait wait;

@@ -33,6 +33,29 @@ class DrainHold {
 /// Any thread may post, callbacks included, and no post blocks. Each operation completes exactly
 /// once, through the ready queue, even if its arguments are bad or the node is closed. Only a
 /// success that runs `at_once` skips the queue. A callback may be empty.
+///
+/// A message matches the oldest receive that has its channel and tag and names its sender. Failing
+/// that, it goes to a subscription to its own tag, and then to the handler whose range includes the
+/// tag. Ranges must not overlap. A higher priority goes first, but so that nothing starves, one
+/// message in 16 goes to the tag that has waited longest.
+///
+/// If a call returns an error or throws `std::bad_alloc`, nothing was posted. Other refusals come
+/// through the callback, ahead of earlier operations. Two rules then keep later messages out of the
+/// wrong receives:
+///
+/// - An invalid post keeps its place on its tag. It and the operation that it matches both fail
+///   with `invalid_argument`, and no handler sees it. That goes for a null buffer, an excessive
+///   size, a source outside the job, and a `send_copy` of unreadable memory.
+/// - A post beyond the limit of 2^20 pending operations holds up its tag. It gets `no_room`, as do
+///   later posts on the tag until its callback starts. If it was the only one, and had its buffer,
+///   repeat it with the same peer, buffer and header. Any other post there revokes the channel,
+///   since Landfall cannot tell which place is meant.
+///
+/// The second rule applies separately to the sends to each peer and the receives from each. A
+/// refused receive with several sources holds up all receives on its tag. The hold also ends if an
+/// earlier operation on the tag is cancelled, or the peer is lost. A node remembers 2^20 refusals
+/// of each kind, and one more revokes its channel. Only the program's own posts count against the
+/// limit, a collective counts as one, and `on_room` says when there is room again.
 class LANDFALL_API Channel {
  public:
   [[nodiscard]] Rank rank() const;
@@ -66,12 +89,17 @@ class LANDFALL_API Channel {
   /// Takes every message on `tag` that no posted receive matches, from any rank. It stands until
   /// `cancel`, `revoke` or `close`, and `ended` gets the reason once the handler has returned
   /// for the last time.
+  ///
+  /// At the limits senders wait, but posted receives still work. A large message that waits for
+  /// room holds up smaller ones from other senders, so allow several times the largest message.
   OperationId subscribe(Tag tag, SubscriptionLimits limits, MessageHandler handler,
                         Callback ended = {}, HandlerOptions options = {}) const;
   /// The same for every tag in `tags`, under one set of limits.
   OperationId subscribe_range(TagRange tags, SubscriptionLimits limits, MessageHandler handler,
                               Callback ended = {}, HandlerOptions options = {}) const;
   /// Offers every message in `tags` that no receive or subscription is there for.
+  ///
+  /// An `Offer::accept` that throws rejects the offer.
   OperationId on_offer(TagRange tags, OfferHandler handler, Callback ended = {},
                        HandlerOptions options = {}) const;
 

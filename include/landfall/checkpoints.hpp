@@ -96,6 +96,12 @@ struct SaveOptions {
 ///
 /// Once `restore` has failed, `save` and `finish` fail with the same code and change nothing, until
 /// a `restore` succeeds. Only a checkpoint that is proved lost from memory may be saved over.
+///
+/// A program that uses this must not call `View::commit`. A node can have only one in its life, so
+/// work that follows `finish` needs a stage of its own. A call with no callback reports its failure
+/// as a send does. Copies travel at the lowest priority. A slow disk is waited for, and logged
+/// after `warn_after`. If the view ends or the node closes meanwhile, the call fails at once on
+/// every rank, and the blocks are free.
 class LANDFALL_API Checkpoints {
  public:
   /// No message is sent. It will use the last two of each view's channels. Throws `Exception` if
@@ -109,12 +115,21 @@ class LANDFALL_API Checkpoints {
 
   /// Fetches these parts of the last checkpoint that counts. Several members may want one part. By
   /// the time it succeeds, the checkpoint would outlive the loss of another host.
+  ///
+  /// A checkpoint has every part up to the highest that has been saved or asked for, and a higher
+  /// one is refused. An empty part is restored as no blocks.
   void restore(const View& view, std::vector<PartId> parts, Function<void(Restored)> callback);
 
   /// Each part has its blocks from one member, or is empty. They must not change until `released`
   /// or the callback starts. Success means that this checkpoint has taken the last one's place.
   /// After a failure, a later view restores either that one or this, whole. Like `finish`, it
   /// refuses to drop a part that no member has restored.
+  ///
+  /// Only the job that saved a part, on no fewer ranks, may drop it unread. `step` is any number,
+  /// the same on all members. A block that has changed under its pin gives `invalid_argument`. With
+  /// a folder alone, the blocks are released once this rank has written them. In memory, `released`
+  /// waits for the earlier calls, and for other members only if the last save's commit has failed
+  /// and must be repeated.
   void save(std::uint64_t step, std::vector<SavedBlock> blocks, Callback callback,
             SaveOptions options = {});
 
@@ -123,6 +138,9 @@ class LANDFALL_API Checkpoints {
 
   /// Call it once the job's results are safe, and before any member exits. It succeeds only if no
   /// checkpoint is left. A member that misses the news gets `finished` in its next view.
+  ///
+  /// It waits up to six times `peer_timeout` for a keeper that is down. Without this call, a fault
+  /// at the very end could leave some ranks to redo the work of others that have exited.
   void finish(Callback callback);
 
  private:

@@ -32,6 +32,27 @@ struct CollectiveOptions {
 /// The first failure (a member is lost, leaves early or passes other arguments) revokes the
 /// channel, so that no member waits for ever. So does a member's restart, after the first
 /// operation with no tag. To carry on, make new collectives on a fresh channel.
+///
+/// Up to 4,096 operations with no tag are under way at once in a group, and later ones wait. Their
+/// callbacks may run in any order. Once a callback has started, the rank may close its node, and no
+/// slower rank fails because of that. `drain` waits for collectives too, so its callback may be
+/// queued after `close` has returned.
+///
+/// After a failure the buffer's contents are unspecified, and other members may already have
+/// succeeded. The member that notices gets the code below, and the others get that or `revoked`.
+///
+/// - `peer_lost`, within 10 s, if a member crashes, stops or is cut off, even if others have not
+///   entered.
+/// - `peer_left` if a member closes without doing its part. That comes at once for an operation
+///   with no tag, and otherwise when the rank that needs the member has posted.
+/// - `revoked` or `peer_left`, at once, if a rank closes in the middle of any operation but
+///   `receive_multicast`.
+/// - `revoked`, at once, if a member is restarted. The replacement hears when it is readmitted.
+/// - `invalid_argument` if sizes, counts, types or operations differ, or an argument is bad, once
+///   the ranks that differ have entered. `too_large` if a multicast's buffer is too small.
+///
+/// Operations keep waiting for a live member that has not posted, or has yet to readmit a
+/// replacement. So does a rank that the root or owner did not list.
 class LANDFALL_API Collectives {
  public:
   /// Every member passes the same `members`. No message is sent. In a job with views,
@@ -52,12 +73,21 @@ class LANDFALL_API Collectives {
   /// The result has the same bits on every member, and in every run with these members and sizes.
   /// `how` is a `Reduce`, or an associative function `T(const T& lower, const T& higher)`. That
   /// runs on workers, unless it is wrapped in `AtOnce`.
+  ///
+  /// Floating point rounds to nearest and keeps denormals, whatever the threads have set. A
+  /// function need not commute. It gets one slice at a time, and on a worker it may wait for other
+  /// tasks. Several members may call it on the same values, and must get the same result.
+  ///
+  /// Members fail unless they use the same `T`, which may be any trivially copyable type. Classes
+  /// are compared by name, so without RTTI, build all members with one compiler.
   template <LastingRange R, typename How>
   void allreduce(R&& values, How how, Callback callback, CollectiveOptions options = {}) {
     using Element = std::ranges::range_value_t<R>;
     allreduce_bytes(std::forward<R>(values), Combiner::of<Element>(std::move(how)),
                     std::move(callback), options);
   }
+  /// Members compare the combiner's identity. With `Combiner::identity_named`, they can reduce
+  /// together with members that use C.
   void allreduce_bytes(MutableBuffer values, Combiner combiner, Callback callback,
                        CollectiveOptions options = {});
 
@@ -91,6 +121,11 @@ class LANDFALL_API Collectives {
   /// leaves the result in it. The same contributors and values give the same bits, whenever they
   /// post. Only they and this rank, the owner, take part. Reductions with one owner and tag match
   /// in order.
+  ///
+  /// The owner's own values come first, so fill `tile` with zeros to get the others' sum alone.
+  /// These tags are separate from those of multicasts. Here and in a multicast, `Sources::any()`
+  /// means the group's members, and the default priority is 0. For a tile of up to 1 KiB, 0 means
+  /// the group's priority.
   template <LastingRange R, typename How>
   void reduce(const Sources& contributors, Tag tag, R&& tile, How how, Callback callback,
               PostOptions options = {}) {
@@ -113,6 +148,10 @@ class LANDFALL_API Collectives {
 
   /// Sends `tile` to `receivers`, which relay it to each other. Completes once all of them hold it.
   /// Only they and this rank, the root, take part. Multicasts with one root and tag match in order.
+  ///
+  /// Nothing is sent to a receiver before it posts, and only the root waits for a late one. A slow
+  /// receiver is given little to relay. A tile of over 8 KiB moves with the highest priority of its
+  /// receivers, and lets much smaller messages of that priority pass.
   void multicast(const Sources& receivers, Tag tag, ConstBuffer tile, Callback callback,
                  PostOptions options = {});
   /// Completes once `buffer` holds the tile and has been relayed, without waiting for receivers

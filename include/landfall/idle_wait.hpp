@@ -8,6 +8,16 @@ namespace landfall {
 /// the worker that will use it, instead of a progress thread that wakes the worker in turn.
 ///
 /// It is optional. While no worker sleeps here, the node's own threads do everything.
+///
+/// Only a node's first 256 waits serve its sockets. What a worker costs the node depends on what it
+/// does:
+///
+/// - Inside a task, nothing. Another idle worker has the sockets, or else the control thread.
+/// - In `SCHED_IDLE`, or nicer than the thread that joined, nothing. It only sleeps.
+/// - Stopped in its sleep, as by a signal handler, at most 0.1 s, once.
+/// - Held up while it serves the sockets, as much as if the control thread were. Signals wait until
+///   it has finished.
+/// - In a page fault on a slow buffer, only itself. The node goes on, and no second worker is held.
 class LANDFALL_API IdleWait {
  public:
   virtual ~IdleWait() = default;

@@ -7,6 +7,16 @@
 // Pointers that a callback is given last until it returns. Option structs begin with their own
 // size, so that source written for an older header keeps working, and a zero field means "the
 // default". A null pointer to one means all defaults.
+//
+// A program with a newer header is refused only if it sets a field that the library lacks.
+// Otherwise a call is refused only for a null pointer, an unreadable option struct, a failed join,
+// a lack of memory, or the budget of `landfall_send_copy`. Every other error arrives in the
+// completion. If a collective is refused, the other members wait: post it again, or revoke the
+// channel.
+//
+// No exception leaves the library, and a callback may not `longjmp`. On a pool's worker it may call
+// `exit`, and an `atexit` handler may then free the node and the pool. Free a handler's context in
+// its `ended` callback.
 
 // NOLINTBEGIN(modernize-*, readability-identifier-naming, performance-enum-size): this is C
 

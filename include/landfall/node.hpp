@@ -35,6 +35,21 @@ class LANDFALL_API Node : public Channel {
   ///
   /// If `close` would return an error now, this ends the process with that error and the status
   /// `LANDFALL_EXIT_UNHEARD_FAILURE`. `exit(0)` closes a node in the same way.
+  ///
+  /// That status replaces the one that `main` returns. To keep your own, call `exit`, or check
+  /// `close` first. If an exception destroys the node, the process goes on to report it, and gets
+  /// that status only in place of 0.
+  ///
+  /// At `exit(0)` or `quick_exit(0)`, Landfall acts after the exit handlers and static destructors.
+  /// From then on it reads no buffer, and receives and confirms nothing. These count as unheard
+  /// failures there:
+  ///
+  /// - A send that is still unconfirmed once the node has closed, even with a callback.
+  /// - A pending collective, commit or save, or a pending receive with no callback.
+  /// - A failure whose callback is still queued a second later. For a receive, get or publish, only
+  ///   `too_large`, `invalid_argument`, `no_room`, or `peer_lost` outside a view count.
+  /// - A failure in a `Pending` that was never awaited, or in a result of `close` that nobody
+  ///   looked at. A cast to `void` is no look.
   ~Node();
 
   /// 0 in the rank's first process, and higher in each replacement.
@@ -48,9 +63,15 @@ class LANDFALL_API Node : public Channel {
   /// Replaces the handler. It hears of every peer whose state this node learns.
   void on_peer_event(PeerEventHandler handler) const;
   /// From now on, notices the loss of these peers even while no operation involves them.
+  ///
+  /// Without it, a silent peer is lost only while an operation involves it, or if a collective with
+  /// it is revoked after 5.5 s of that silence.
   void watch(Sources peers) const;
   /// Asks for a fresh session with a lost peer. Completes once the peer has readmitted this rank
   /// too, as a replacement does by joining. Fails if the peer stays unreachable.
+  ///
+  /// Call it on the peer event `ready`, since it fails if no replacement has joined within about 8
+  /// s.
   void readmit(Rank peer, Callback callback = {}) const;
 
   /// Ends this rank's present `View`, if it has one, and completes with the job's next. That begins
@@ -61,6 +82,10 @@ class LANDFALL_API Node : public Channel {
   /// as heard. Calls that are pending together get the same view. Fails with `replaced` if this
   /// process is retired, and with `no_keeper` if the keeper has not answered for `peer_timeout`
   /// and one last call.
+  ///
+  /// Call it once for each view that has ended, since a second call ends the next view too. Like a
+  /// barrier, it waits for a member that is busy. Afterwards this rank takes no messages from any
+  /// process outside the view, on any channel.
   void next_view(Function<void(NextView)> callback) const;
   /// Ends every process of the job at once, with the exit status `code`, from 1 to 255. Nothing is
   /// restarted, no destructor runs, and `cause` is printed once. It takes a second at most.

@@ -88,6 +88,10 @@ class Batch {
 };
 
 /// Where completions go: the one interface that a scheduler implements. It must outlive the node.
+///
+/// Landfall's own queues may be static, and a callback may destroy its own queue or call `exit`.
+/// The other workers then get up to a second to finish what is queued. If `exit` destroys a queue
+/// while a node is open, the queue finishes the jobs that it had by then.
 class LANDFALL_API ReadyQueue {
  public:
   virtual ~ReadyQueue() = default;

@@ -95,6 +95,30 @@ struct StoreSnapshot {
 /// Each rank makes one on the same channel, which nothing else uses. Any thread may call it, and no
 /// call blocks. Each callback runs exactly once, through the ready queue. In a `Completion`, `peer`
 /// is the block's owner and `tag` is its key.
+///
+/// A rank's gets of one block share one transfer and one copy, which stays until the last `Pinned`
+/// is destroyed. The block that has been unpinned for longest is evicted first. When too much is
+/// pinned, gets wait for room in order of priority and then of age, but one that fits passes those
+/// that do not. If none of the first 64 fits, the one that needs least goes next. Free pages and
+/// padding may take a sixteenth more than `cache_bytes`, or 4 MiB.
+///
+/// A block moves with the highest priority of any rank's get for it. At equal priority, a much
+/// smaller block or message goes first.
+///
+/// A get fails with:
+///
+/// - `peer_lost` within 10 s if the owner crashes, stops or is cut off, even for a cached block.
+///   Pinned blocks stay valid. After a restart and readmission the new process answers, and no
+///   cache gives the old one's bytes.
+/// - `peer_left` if the owner closes its node, whose own publishes get `closed`.
+/// - `too_large` if its blocks exceed `cache_bytes`, or number over 65,536.
+/// - `no_room` if the pending gets would name over 262,144 blocks, since more could not all fail
+///   within 10 s.
+/// - `invalid_argument` if the published memory cannot be read.
+/// - `revoked`, as does every publish, if the channel is revoked.
+///
+/// No get fails because of another rank that passes a block on. A rank connects to those ranks, so
+/// it may hear of the loss of a peer that the program never named.
 class LANDFALL_API Store {
  public:
   using GetCallback = Function<void(Completion, Pinned)>;
@@ -110,6 +134,9 @@ class LANDFALL_API Store {
 
   /// Lends `block`, which must not change until `released` runs. That is when it has been withdrawn
   /// and nothing reads it any more. A key that is published already gives `invalid_argument`.
+  ///
+  /// If that failure has no callback, the channel is revoked. Free the block only after `released`,
+  /// even if the store is destroyed first. `drain` waits for neither publishes nor gets.
   void publish(BlockKey key, ConstBuffer block, Callback released) const;
   /// Frees the key for another block, at once. Transfers that have begun will finish. Other gets of
   /// the key wait for its next block. It does nothing if the key is not published.

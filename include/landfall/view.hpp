@@ -71,6 +71,9 @@ class LANDFALL_API View {
   /// Fails with `revoked` if the log has ended this view or one of its members first, and with
   /// `invalid_argument` if this view has committed the same number with another note. After any
   /// other failure the outcome is unknown, until the next view's `committed` tells.
+  ///
+  /// It need not be awaited before `next_view`: it counts in its own view, or fails. Pass a barrier
+  /// before deleting the data of the previous commit.
   void commit(Commit commit, Callback callback) const;
 
  private:

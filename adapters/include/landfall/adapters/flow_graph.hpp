@@ -30,6 +30,12 @@ Callback output_of(Gateway& gateway) {
 /// as when `send_copy` refuses, it puts out nothing and the graph no longer waits.
 ///
 /// A graph may drop any message, so a failure also goes to a drain, as if it had no callback.
+///
+/// So wait for a drain after `wait_for_all`, or check the result of `close`. Give this straight to
+/// the call where you can: inside a callback of your own, the failures of all later posts go to the
+/// drain too, until it has run. For a get, call it from the get's own callback.
+///
+/// `graph.cancel()` ends no transfer. To end a graph early, revoke its channel.
 template <typename Gateway>
 Callback put_into(Gateway& gateway) {
   return forwarding(detail::output_of(gateway));

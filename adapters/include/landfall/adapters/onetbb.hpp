@@ -12,6 +12,20 @@
 namespace landfall::onetbb {
 
 /// Runs each callback as a task of a oneTBB arena, in no particular order.
+///
+/// Callbacks go ahead of the arena's other tasks, which get 1 ms of a thread after each 10 ms of
+/// callbacks.
+///
+/// - A task that waits runs callbacks meanwhile. If it holds a lock that they take, use
+///   `this_task_arena::isolate`. A thread starts none inside another callback, inside a flow graph
+///   node that has a priority, or on a stack that is half used.
+/// - Waiting tasks pile up on one stack. For thousands of them, use `tbb::task::suspend`.
+/// - A `parallel_for` in a callback may take up any task. If those wait for callbacks, isolate it.
+/// - To cancel work, use a `task_group` of your own. Callbacks have the arena's default context.
+///   Cancelling that stops nothing, and oneTBB aborts if a task of `arena.enqueue` starts before
+///   the callback has returned. Before oneTBB 2021.6, the adapter has such tasks too.
+/// - A task may call `exit`. oneTBB's destructors would crash on a worker, so shared libraries'
+///   destructors then run on a new thread. Hold no lock that they take, such as that of `stdout`.
 class ArenaQueue final : public ReadyQueue {
  public:
   /// `arena` must outlive the queue, and needs a slot that is not reserved for application threads.

@@ -24,6 +24,24 @@ using Finish = std::function<void(Completion)>;
 ///
 /// Outside `run`, callbacks wait until the thread that made the queue is in `block_on`, and run
 /// there.
+///
+/// So keep no lock or scratch space of theirs across that call.
+///
+/// - A task must not share a local variable of a function that returns first, such as a by-value
+///   parameter behind your own `std::function`. Nor may all workers wait for tasks that have not
+///   begun.
+/// - `depend` works only among one callback's tasks. For a task that needs several blocks, count
+///   them, and let the last callback create it.
+/// - `cancel taskgroup` never drops a callback.
+/// - With `OMP_MAX_TASK_PRIORITY=1` or more, callbacks pass ready tasks. Beyond 64 of those for
+///   each thread, libgomp queues no more, and callbacks start once a second. The tasks that this
+///   takes cost each `run` about 1 ms.
+/// - Where the team shares cores with the progress threads, set `OMP_WAIT_POLICY=passive`. LLVM's
+///   libomp 14 spins inside `run` even then.
+///
+/// It is tested with GCC 12 and Clang 14, whose runtime can abort on a detached task in a team of
+/// one. It also works with a static runtime and in a plug-in. Beyond the standard, it needs only
+/// `GOMP_taskgroup_start` and `GOMP_taskgroup_end`, which both runtimes export.
 class TeamQueue final : public ReadyQueue {
  public:
   TeamQueue() = default;

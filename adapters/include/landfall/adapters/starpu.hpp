@@ -125,6 +125,8 @@ class Transfer final : Job {
 
 /// Runs callbacks in order on a thread of its own, since releasing a handle takes the scheduler's
 /// locks. Its backlog is that of StarPU's workers, which from now on give way when they are idle.
+///
+/// The hook for that is never removed, so a plug-in that has made a queue is never unloaded.
 class Queue final : public ReadyQueue {
  public:
   Queue() { detail::have_idle_workers_give_way(); }
@@ -181,6 +183,14 @@ inline int init(const Options& options, starpu_conf* configuration = nullptr) {
 ///
 /// `callback` runs before they are released. A failure then ends the process, unless there is a
 /// callback and `after_failure` says to run the tasks all the same.
+///
+/// Variables, vectors, matrices, blocks and void data travel through main memory, without padding.
+/// Other layouts throw `invalid_argument`. Reuse handles, since registering one costs more than a
+/// small transfer.
+///
+/// A handle that is not ready holds up later transfers with that peer and tag, and its message
+/// counts against the early budget meanwhile. If the peer is lost then, the transfer fails once the
+/// handle is ready, even after a readmission. `starpu_data_unregister` waits for transfers.
 inline void receive(const Channel& channel, const Sources& sources, Tag tag,
                     starpu_data_handle_t handle, Callback callback = {}, std::int32_t priority = 0,
                     AfterFailure after_failure = AfterFailure::end_process) {
