@@ -96,23 +96,20 @@ def suffer(fault: str, cause: Callable[[], None], size: int) -> None:
 
 
 def partition(seconds: float) -> None:
-    chain = "add table ip cut; add chain ip cut i { type filter hook input priority 0; }"
+    """One command cuts at the bridge. On busy cores, one for each host takes longer than the cut."""
     near = ", ".join([LAUNCHER, *map(address, NEAR)])
     far = ", ".join(map(address, FAR))
-    rules = {f"ip netns exec h{host} nft": near for host in FAR}
-    rules |= {"nft": far} | {f"ip netns exec h{host} nft": far for host in NEAR}
+    rules = f"""add table bridge cut
+        add chain bridge cut i {{ type filter hook prerouting priority 0; }}
+        add chain bridge cut o {{ type filter hook postrouting priority 0; }}
+        add rule bridge cut i ip saddr {{ {far} }} ip daddr {{ {near} }} drop
+        add rule bridge cut o ip saddr {{ {near} }} ip daddr {{ {far} }} drop"""
     seen = len(re.findall(VIEW, text()))
-    sh(
-        "".join(
-            f"{nft} '{chain}; add rule ip cut i ip saddr {{ {others} }} drop' &\n"
-            for nft, others in rules.items()
-        )
-        + "wait"
-    )
+    sh(f"nft '{rules}'")
     sleep(seconds)
     if views := re.findall(VIEW, text())[seen:]:
         bug(f"a view began during the partition: {views}")
-    sh("".join(f"{nft} delete table ip cut &\n" for nft in rules) + "wait")
+    sh("nft delete table bridge cut")
 
 
 def judge(processes: Sequence[Process], cut_seconds: float) -> None:
