@@ -97,7 +97,7 @@ void Courier::Trip::look_at_processes() {
       [this](protocol::Engine& engine) {
         std::map<Rank, Process> processes;
         if (engine.sessions().end_cause()) return processes;
-        for (const protocol::Peer& peer : engine.peers()) {
+        for (const protocol::Peer& peer : engine.peers().look_at_all()) {
           // A replacement's `join` may have returned before it has introduced itself here.
           const wire::Member& newest = engine.sessions().newest_process_of(peer);
           if (newest.life != peer.member.life) {

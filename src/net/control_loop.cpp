@@ -118,7 +118,6 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
       nice_(getpriority(PRIO_PROCESS, 0)),
       is_pinned_(!setup.cores.empty()) {
   memory_shortage::prepare();
-  shard_loops_.start();
   health_.start(setup.cores);
 }
 
@@ -494,12 +493,12 @@ void ControlLoop::post(Job* job, bool can_wait) {
 
 bool ControlLoop::send_express(Operation& send) {
   using Entry = protocol::ExpressLane::Entry;
-  protocol::Peer& peer = engine_.peer(send.peer());
   ExpressSlots::Taken slot = express_slots_.take();
   if (!slot) return false;
   const Entry entry = engine_.claim_express_lane(send, *slot->space, slot->parcel);
   if (entry == Entry::passenger) std::ignore = slot.release();
   if (entry != Entry::writer) return entry == Entry::passenger;
+  protocol::Peer& peer = *engine_.peers().find(send.peer());
   abort_on_exception([&] {
     if (!peer.lane.write(slot->parcel)) return;
     slot->recall->peer = &peer;

@@ -88,7 +88,7 @@ class ControlLoop final : public protocol::EngineHost {
   void abandon_shard();
   [[nodiscard]] bool is_shards_thread() const { return shard_loops_.is_own_thread(); }
   /// Only for a callback that runs inside a turn.
-  [[nodiscard]] bool has_session_with(Rank rank) { return engine_.peer(rank).is_live(); }
+  [[nodiscard]] bool has_session_with(Rank rank) { return engine_.peers().is_live(rank); }
   const std::shared_ptr<protocol::UnheardFailures>& unheard_failures() {
     return engine_.ledger().unheard();
   }
@@ -108,6 +108,7 @@ class ControlLoop final : public protocol::EngineHost {
   [[nodiscard]] ProgressUsage progress_usage() const override { return usage_.totals(); }
   void run_posted() override;
   [[nodiscard]] bool has_posts_for_the_node() const override { return mailbox_.has_posts(); }
+  bool make_shards() override { return shard_loops_.start(); }
   void deliver(Batch batch) override;
   protocol::Time clock() override { return os::ElapsedClock::look_for_gaps(); }
   Clocks clocks() override { return {Clock::now(), clock()}; }

@@ -248,6 +248,8 @@ Network::Network(std::vector<os::Descriptor> listeners, unsigned movers,
       listeners_(std::move(listeners)),
       congestion_control_(std::move(congestion_control)),
       detours_(std::move(detours)) {
+  for (protocol::LoopIndex loop = 0; loop <= movers; ++loop) make_poller(loop);
+  pollers_.back() = std::make_unique<Poller>();
   for (const os::Descriptor& listener : listeners_) {
     // Accepted connections inherit it.
     if (!congestion_control_.empty()) os::choose_congestion_control(listener, congestion_control_);

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <limits>
+#include <memory>
 #include <vector>
 
 #include "net/link_meter.hpp"
@@ -26,7 +27,11 @@ class Network {
   void stop_listening();
 
   Poller& poller(protocol::LoopIndex loop) {
-    return loop == protocol::health_loop ? pollers_.back() : pollers_[loop];
+    return *(loop == protocol::health_loop ? pollers_.back() : pollers_[loop]);
+  }
+  /// A shard has none before this. Throws if there are no descriptors.
+  void make_poller(protocol::LoopIndex loop) {
+    if (!pollers_[loop]) pollers_[loop] = std::make_unique<Poller>();
   }
   [[nodiscard]] std::uint32_t open_sockets() const {
     return open_sockets_.load(std::memory_order_relaxed);
@@ -42,7 +47,7 @@ class Network {
 
   LinkMeter link_meter_;
   const unsigned movers_;
-  std::vector<Poller> pollers_;
+  std::vector<std::unique_ptr<Poller>> pollers_;
   std::vector<os::Descriptor> listeners_;
   std::atomic<std::size_t> next_listener_{0};  // They take turns, so that none starves another.
   const std::string congestion_control_;

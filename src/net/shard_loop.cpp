@@ -21,7 +21,7 @@ ShardLoop::ShardLoop(ShardLoops& group, protocol::ShardIndex index)
 }
 
 void ShardLoop::start() {
-  thread_ = start_spare_thread([this] { run(); });
+  if (!thread_.joinable()) thread_ = start_spare_thread([this] { run(); });
 }
 
 void ShardLoop::run() {

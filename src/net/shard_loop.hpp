@@ -20,6 +20,7 @@ class ShardLoop {
 
   /// The calling thread's, or null.
   static ShardLoop* of_this_thread() { return this_threads_; }
+  [[nodiscard]] bool is_of(const ShardLoops& group) const { return &group == &group_; }
   Mailbox& mailbox() { return mailbox_; }
   [[nodiscard]] const Mailbox& mailbox() const { return mailbox_; }
   /// For its own thread, inside a callback that will never return. The node then has the shard.

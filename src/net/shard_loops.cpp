@@ -1,6 +1,8 @@
 #include "net/shard_loops.hpp"
 
 #include <numeric>
+#include <system_error>
+
 #include "net/memory_shortage.hpp"
 #include "protocol/engine.hpp"
 
@@ -10,12 +12,17 @@ using protocol::Operation;
 using protocol::ShardIndex;
 
 ShardLoops::ShardLoops(Node node, SliceBoxes& boxes)
-    : node_(std::move(node)), shards_(node_.engine.shards()), boxes_(boxes) {
-  for (ShardIndex shard = 1; shard <= shards_.count(); ++shard) loops_.emplace_back(*this, shard);
-}
+    : node_(std::move(node)), shards_(node_.engine.shards()), boxes_(boxes) {}
 
-void ShardLoops::start() {
-  for (ShardLoop& loop : loops_) loop.start();
+bool ShardLoops::start() try {
+  for (ShardIndex shard = 1; shard <= shards_.count(); ++shard) {
+    node_.network.make_poller(node_.engine.config().loop_of_shard(shard));
+    if (shard > loops_.size()) loops_.emplace_back(*this, shard);
+    loops_[shard - 1].start();
+  }
+  return true;
+} catch (const std::system_error&) {
+  return false;
 }
 
 void ShardLoops::stop() {
@@ -24,8 +31,7 @@ void ShardLoops::stop() {
 
 bool ShardLoops::is_own_thread() const {
   const ShardLoop* const own = ShardLoop::of_this_thread();
-  return own != nullptr &&
-         std::ranges::any_of(loops_, [own](const ShardLoop& loop) { return &loop == own; });
+  return own != nullptr && own->is_of(*this);
 }
 
 bool ShardLoops::post(Job* job, Rank peer, bool can_wait) {
@@ -127,7 +133,7 @@ void ShardLoops::note_return(ShardIndex shard, Operation& held) {
 }
 
 bool ShardLoops::lend(bool is_busy) {
-  if (loops_.empty()) return is_busy;
+  if (shards_.count() == 0) return is_busy;
   const bool was_split = shards_.is_split();
   if (!node_.engine.lend_shards(node_.mailbox.has_work())) {
     if (was_split && !shards_.is_split()) boxes_.leave_all_to_node();

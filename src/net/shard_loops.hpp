@@ -30,7 +30,8 @@ class ShardLoops {
   };
 
   ShardLoops(Node node, SliceBoxes& boxes);
-  void start();
+  /// Makes the threads that are missing. False if the system has refused one.
+  bool start();
   void stop();
 
   // Any thread may call these.

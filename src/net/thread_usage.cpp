@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 
 #include "os/affinity.hpp"
 
@@ -23,7 +24,8 @@ void ThreadUsage::enrol(protocol::LoopIndex loop) {
 void ThreadUsage::await_members() {
   std::unique_lock lock(mutex_);
   enrolled_.wait(lock, [this] {
-    return is_stopped_ || std::ranges::all_of(members_, &std::optional<Member>::has_value);
+    return is_stopped_ || std::ranges::all_of(std::span(members_).first(1 + movers_),
+                                              &std::optional<Member>::has_value);
   });
 }
 

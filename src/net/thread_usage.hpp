@@ -34,7 +34,7 @@ class ThreadUsage {
 
   /// From now on, the calling thread is the one that serves this loop.
   void enrol(protocol::LoopIndex loop);
-  /// Returns once each loop has its thread, and so once they have opened their descriptors.
+  /// Returns once the control thread and the movers run, and so have opened their descriptors.
   void await_members();
   /// For a thread that ends before `stop`.
   void withdraw();

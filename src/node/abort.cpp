@@ -60,7 +60,8 @@ struct Others {
 Others others_of(detail::Core& core) try {
   std::packaged_task<Others(protocol::Engine&)> question([](protocol::Engine& engine) {
     Others others{.relays = detail::relays_to_keeper(engine)};
-    for (const protocol::Peer& peer : engine.peers()) others.roster.push_back(peer.member);
+    for (Rank rank = 0; rank < engine.size(); ++rank)
+      others.roster.push_back(engine.peers().member_of(rank));
     return others;
   });
   std::future<Others> answer = question.get_future();

@@ -17,8 +17,7 @@ inline void relay_to_keeper(Core& core, const wire::Endpoint& keeper) {
 
 /// Ranks that seem to run, and may do so for this one.
 inline membership::Relays relays_to_keeper(protocol::Engine& engine) {
-  const auto size = static_cast<Rank>(engine.peers().size());
-  return membership::Relays::choose(engine.self().member, size, [&](Rank rank) {
+  return membership::Relays::choose(engine.self().member, engine.size(), [&](Rank rank) {
     const protocol::Peer& peer = engine.peer(rank);
     const bool runs = !peer.member.is_vacancy() && !peer.has_left && !peer.is_suspected();
     return runs ? std::optional(peer.member) : std::nullopt;

@@ -105,6 +105,7 @@ void Refusals::note_session(Rank peer, bool is_live, bool is_loss, std::uint64_t
 
 bool Refusals::has_ended(const Peers& peers, const Run& run) const {
   if (peers.size() == 1) {
+    if (absences_.contains(protocol::no_peer)) return true;
     const auto absence = absences_.find(peers.front());
     return absence != absences_.end() && run.last_order <= absence->second.back_after;
   }

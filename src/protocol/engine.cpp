@@ -3,15 +3,6 @@
 #include "protocol/bulk/bulk.hpp"
 
 namespace landfall::protocol {
-namespace {
-
-std::vector<Peer> peers_of(std::span<const wire::Member> roster) {
-  std::vector<Peer> peers(roster.size());
-  for (std::size_t rank = 0; rank < roster.size(); ++rank) peers[rank].member = roster[rank];
-  return peers;
-}
-
-}  // namespace
 
 Engine::Engine(Config config, EngineHost& host, SharedState& shared,
                std::span<const wire::Member> roster)
@@ -21,7 +12,7 @@ Engine::Engine(Config config, EngineHost& host, SharedState& shared,
       shards_(config_.shards, static_cast<Rank>(roster.size())),
       clock_(shards_, host.clock(), config_.longest_turn()),
       next_tick_(now() + config_.pace()),
-      peers_(peers_of(roster)) {
+      peers_(roster) {
   sessions_.start();
 }
 
@@ -86,6 +77,10 @@ bool Engine::lend_shards(bool has_posts_left) {
     return false;
   }
   if (!may_split) return false;
+  if (!shards_.is_split() && !host_.make_shards()) {
+    balancer_.note_merge(wall_time());
+    return false;
+  }
   // An overloaded node always has posts waiting. They stop coming to it only once it is split.
   if (!shards_.is_split() || has_new_owners) assign_slices(balancer_.owners());
   if (is_needed) return false;
@@ -133,6 +128,11 @@ void Engine::handle_tick() {
 
 void Engine::sweep_peers() {
   auto changes = watchlist_.continue_sweep([this](Rank rank) -> Watchlist::Review {
+    if (peers_.find(rank) == nullptr) {
+      const bool is_awaited = sessions_.is_awaited(peers_.look_at(rank));
+      // Only a replacement has to call a peer for no other reason than that.
+      if (!is_awaited || self().member.generation == 0) return {is_awaited, false};
+    }
     return {sessions_.review(peers_[rank]), sessions_.needs_attention(peers_[rank])};
   });
   if (changes.empty()) return;
@@ -144,10 +144,6 @@ Time Engine::deadline() const {
   if (shards_.current() != whole_node) return links_.deadline();
   const Time own = std::min(next_tick_, connector_.deadline());
   return closed_ ? never : std::min(clock_->to_wall(own), links_.deadline());
-}
-
-void Engine::watch(const Sources& peers) {
-  for (Peer& peer : peers_) peer.is_watched = peer.is_watched || peers.contains(peer.rank());
 }
 
 void Engine::handle_socket(Token token, bool readable) {
@@ -178,8 +174,8 @@ Duration Engine::unanswered_for(const Peer& peer) const {
 }
 
 Peer* Engine::find(const wire::Member& member) {
-  Peer& peer = peers_[member.rank];
-  return peer.member.life == member.life && !closed_ ? &peer : nullptr;
+  const bool is_current = peers_.member_of(member.rank).life == member.life && !closed_;
+  return is_current ? &peers_[member.rank] : nullptr;
 }
 
 void Engine::handle_caller(Caller caller) {

@@ -66,7 +66,7 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   // Inputs from the application. The parts take the rest directly.
   void post(Operation& operation) { messaging_.post(operation); }
   void cancel(std::uint64_t id) { messaging_.cancel(id); }
-  void watch(const Sources& peers);
+  void watch(const Sources& peers) { watchlist_.watch(peers); }
   Snapshot snapshot() override;
   /// Lays `send` out in `space` and enters its peer's lane. A writer must pass `parcel` to that
   /// lane's `write`, a passenger must leave it and `space` alone until it is given back, and a send
@@ -88,7 +88,7 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   }
   void handle_stall(Rank rank, const std::string& why) override;
   void report_stall(Rank rank, const std::string& why) override {
-    if (rank != config_.rank && peers_[rank].is_live()) sessions_.report_stall(peers_[rank], why);
+    if (rank != config_.rank && peers_.is_live(rank)) sessions_.report_stall(peers_[rank], why);
   }
   void report_tile_trouble(Rank rank, const wire::TileTrouble& trouble,
                            const std::string& why) override;
@@ -154,11 +154,11 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   StandingReceives& standing() { return messaging_.standing(); }
   Revocations& revocations() { return messaging_.revocations(); }
 
-  std::span<Peer> peers() { return peers_; }
+  Peers& peers() { return peers_; }
   Peer& peer(Rank rank) { return peers_[rank]; }
   Peer& self() { return peers_[config_.rank]; }
   [[nodiscard]] bool is_self(const Peer& peer) const { return peer.rank() == config_.rank; }
-  [[nodiscard]] Rank size() const { return static_cast<Rank>(peers_.size()); }
+  [[nodiscard]] Rank size() const { return peers_.size(); }
 
   /// The node's own clock, which leaves out its pauses: nobody can answer a process that is
   /// stopped.
@@ -200,7 +200,7 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   bool closed_ = false;
   bool health_finished_ = false;
 
-  std::vector<Peer> peers_;
+  Peers peers_;
   Copies copies_{host_, shared_.copy_watch, shards_};
   Ledger ledger_{shards_};
   const NodeContext context_{config_, host_, shards_, clock_, peers_, ledger_, *this};

@@ -54,7 +54,7 @@ Snapshot Engine::snapshot() {
                     .sockets_peak = host_.peak_sockets(),
                     .progress = host_.progress_usage()};
   snapshot.peers.reserve(size());
-  for (const Peer& peer : peers_) {
+  for (const Peer& peer : peers_.look_at_all()) {
     snapshot.peers.push_back({.rank = peer.rank(),
                               .address = wire::to_string(peer.member.endpoint),
                               .generation = peer.member.generation,

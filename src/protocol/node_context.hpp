@@ -1,12 +1,11 @@
 #pragma once
 
-#include <span>
 #include <string>
 
 #include "protocol/base/awake_clock.hpp"
 #include "protocol/base/config.hpp"
 #include "protocol/base/ledger.hpp"
-#include "protocol/peer.hpp"
+#include "protocol/peers.hpp"
 
 namespace landfall::protocol {
 
@@ -30,14 +29,14 @@ struct NodeContext {
   EngineHost& host;
   Shards& shards;
   const PerShard<AwakeClock>& clock;
-  std::span<Peer> peers;
+  Peers& peers;
   Ledger& ledger;
   Reporter& reporter;
 
   [[nodiscard]] Peer& peer(Rank rank) const { return peers[rank]; }
   [[nodiscard]] Peer& self() const { return peers[config.rank]; }
   [[nodiscard]] bool is_self(const Peer& peer) const { return peer.rank() == config.rank; }
-  [[nodiscard]] Rank size() const { return static_cast<Rank>(peers.size()); }
+  [[nodiscard]] Rank size() const { return peers.size(); }
   /// The node's own clock, which leaves out its pauses.
   [[nodiscard]] Time now() const { return clock->awake(); }
   [[nodiscard]] Time wall_time() const { return clock->wall(); }

@@ -87,9 +87,8 @@ struct Peer : Flows {
   PeerState state = PeerState::live;
   bool leave_sent = false;
   bool leave_received = false;
-  bool unadmitted = false;  ///< Its application has yet to readmit this node.
-  bool has_left = false;    ///< It is known to have begun closing.
-  bool is_watched = false;
+  bool unadmitted = false;       ///< Its application has yet to readmit this node.
+  bool has_left = false;         ///< It is known to have begun closing.
   bool is_out_of_view = false;   ///< A view has left it out, so `Sources::any()` does too.
   bool had_fresh_start = false;  ///< Its stall has been excused, with no acknowledgement since.
   bool has_synced = false;  ///< On some connection. An answer that it never got is no admission.

@@ -102,7 +102,8 @@ class History {
     told_ += "outage; ";
     for (const auto& [rank, member] : job_.members) {
       std::packaged_task<void(protocol::Engine&)> cut([](protocol::Engine& engine) {
-        for (protocol::Peer& peer : engine.peers()) {
+        for (Rank other = 0; other < engine.size(); ++other) {
+          protocol::Peer& peer = engine.peer(other);
           if (peer.is_live()) engine.sessions().lose(peer, "an outage", /*send_notice=*/false);
         }
       });

@@ -18,11 +18,14 @@ namespace {
 
 constexpr Rank ranks = 24;
 
+std::vector<wire::Member> roster_of(Rank size) {
+  std::vector<wire::Member> roster(size);
+  for (Rank rank = 0; rank < size; ++rank) roster[rank].rank = rank;
+  return roster;
+}
+
 class Matching : public testing::TestWithParam<unsigned> {
  protected:
-  Matching() {
-    for (Rank rank = 0; rank < ranks; ++rank) peers_[rank].member.rank = rank;
-  }
   ~Matching() override {
     for (Operation* receive : posted_) matcher_.remove(*receive);
     while (Arrival* arrival = matcher_.first_arrival_from({})) matcher_.remove(*arrival);
@@ -101,7 +104,7 @@ class Matching : public testing::TestWithParam<unsigned> {
  private:
   std::mt19937 random_{GetParam()};
   std::deque<Operation> receives_;
-  std::vector<Peer> peers_{ranks};
+  Peers peers_{roster_of(ranks)};
   Matcher matcher_{peers_, 0};
   std::list<Operation*> posted_;
   std::list<Arrival*> held_;  ///< The first of each tag from each sender.
@@ -119,7 +122,7 @@ TEST_P(Matching, AgreesWithALinearSearch) {
 }
 
 TEST(Withdrawn, ArrivalsMatchNothingWhileTheyWaitToBeDropped) {
-  std::vector<Peer> peers(2);
+  Peers peers(roster_of(2));
   Matcher matcher(peers, 0);
   const Key key{.peer = 1};
   for (std::uint64_t sequence = 0; sequence < 2; ++sequence) {
@@ -156,7 +159,7 @@ class DeepQueue : public testing::Test {
     return matcher_.first_after({}, {ReceiveQueue::Kind::one_source, 1}, 2 * index + 1);
   }
 
-  std::vector<Peer> peers_{2};
+  Peers peers_{roster_of(2)};
   Matcher matcher_{peers_, 0};
   std::deque<Operation> receives_;
 };

@@ -55,7 +55,7 @@ std::set<pid_t> named_workers() {
 int crowding_of(Engine& engine) {
   constexpr int ranks_at_full_rate = 64;
   int ranks = 0;
-  for (const protocol::Peer& peer : engine.peers())
+  for (const protocol::Peer& peer : engine.peers().look_at_all())
     ranks += peer.member.endpoint.address == engine.self().member.endpoint.address ? 1 : 0;
   return (ranks + ranks_at_full_rate - 1) / ranks_at_full_rate;
 }
@@ -68,7 +68,7 @@ std::string Sampler::report(Engine& engine) {
   activity.time_us = Clock::now().time_since_epoch() / 1us;
   activity.incarnation = engine.self().member.life;
   activity.pending_operations = engine.ledger().open_count();
-  for (const protocol::Peer& peer : engine.peers())
+  for (const protocol::Peer& peer : engine.peers().in_use())
     activity.messages += peer.counters().messages_sent + peer.counters().messages_received;
   std::string text;
   wire::append(text, wire::bytes_of(activity));
@@ -78,7 +78,7 @@ std::string Sampler::report(Engine& engine) {
   for (auto& [peer, link] : links) {
     link.peer = peer;
     const protocol::Route route =
-        engine.connector().routes().route_to(peer, engine.peer(peer).member.life);
+        engine.connector().routes().route_to(peer, engine.peers().member_of(peer).life);
     link.relay = route.relay.rank;
     link.is_detour = route.kind == protocol::Route::Kind::detour ? 1 : 0;
     wire::append(text, wire::bytes_of(link));

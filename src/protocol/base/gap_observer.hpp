@@ -12,7 +12,7 @@ class GapObserver {
   /// The cancel has won, and takes the later posts through `cancels_through` with it.
   virtual void note_cancel(const Operation& first) = 0;
   /// The peer's state changes after the post with that `order`. `is_loss` if its session just
-  /// broke.
+  /// broke. `no_peer` stands for all, once the node has closed.
   virtual void note_session(Rank peer, bool is_live, bool is_loss, std::uint64_t order) = 0;
 
  protected:

@@ -126,6 +126,8 @@ class EngineHost {
   virtual void run_posted() = 0;
   /// For a shard: whether any post waits that only the node can run.
   [[nodiscard]] virtual bool has_posts_for_the_node() const { return false; }
+  /// Comes before each split. False if the system has no thread or descriptor to spare.
+  virtual bool make_shards() { return true; }
   /// Pushes callbacks into the ready queue, and `clock` says when.
   virtual void deliver(Batch batch) = 0;
   virtual Time clock() = 0;

@@ -189,14 +189,19 @@ class PerShard {
   std::vector<std::unique_ptr<Padded>> all_;
 };
 
-/// A container of which each slice has its own.
+/// A container of which each slice has its own, made when its owner first asks for it.
 template <typename T>
 class PerSlice {
  public:
   explicit PerSlice(const Shards& shards)
-      : shards_(shards), all_(std::make_unique<Padded[]>(shards.slices())) {}
+      : shards_(shards), all_(std::make_unique<std::unique_ptr<Padded>[]>(shards.slices())) {}
 
-  [[nodiscard]] T& of(Rank rank) const { return all_[shards_.slice_of(rank)].value; }
+  [[nodiscard]] T& of(Rank rank) const {
+    std::unique_ptr<Padded>& own = all_[shards_.slice_of(rank)];
+    if (!own) [[unlikely]]
+      own = std::make_unique<Padded>();
+    return own->value;
+  }
 
  private:
   struct alignas(64) Padded {
@@ -204,7 +209,7 @@ class PerSlice {
   };
 
   const Shards& shards_;
-  std::unique_ptr<Padded[]> all_;
+  std::unique_ptr<std::unique_ptr<Padded>[]> all_;
 };
 
 }  // namespace landfall::protocol

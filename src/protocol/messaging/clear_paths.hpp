@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <span>
 #include <vector>
 
-#include "protocol/peer.hpp"
+#include "protocol/peers.hpp"
 
 namespace landfall::protocol {
 
@@ -20,7 +19,7 @@ class ClearPaths {
  public:
   using Era = std::uint32_t;
 
-  explicit ClearPaths(std::span<const Peer> peers) : peers_(peers), sources_(peers.size()) {}
+  explicit ClearPaths(const Peers& peers) : peers_(peers), sources_(peers.size()) {}
 
   // For the engine.
 
@@ -33,7 +32,7 @@ class ClearPaths {
     if (receive.sources.is_any() && !receive.needs_all) set(any_source_, era);
     // A set of sources may outlive some of its members.
     for (const Rank rank : receive.sources.ranks()) {
-      if (peers_[rank].is_live()) set(sources_[rank], era);
+      if (peers_.is_live(rank)) set(sources_[rank], era);
     }
   }
 
@@ -61,7 +60,7 @@ class ClearPaths {
 
   alignas(64) std::atomic<Era> era_{0};
   std::atomic<Era> any_source_{0};
-  std::span<const Peer> peers_;
+  const Peers& peers_;
   std::vector<std::atomic<Era>> sources_;
   /// Channels share these. The count is prime, since programs number theirs in strides.
   std::array<std::atomic<std::uint64_t>, 509> channels_{};

@@ -168,7 +168,8 @@ void Messaging::fail_local_operations(const CauseRef& cause) {
   local_ending_ = cause;
   backlog_.run([this, cause, rank = Rank{0}]() mutable {
     if (rank == context_.size()) return standing_.end_one(cause);
-    if (!fail_one_from(context_.peer(rank), cause)) ++rank;
+    Peer* const peer = context_.peers.find(rank);
+    if (peer == nullptr || !fail_one_from(*peer, cause)) rank = context_.peers.next_in_use(rank);
     return true;
   });
   review_sets();
@@ -176,9 +177,9 @@ void Messaging::fail_local_operations(const CauseRef& cause) {
 
 void Messaging::handle_memory_shortage() {
   const std::string why = fmt::format("rank {} ran out of memory", context_.self().rank());
-  for (Peer& peer : context_.peers) {
-    context_.sessions.recall(peer);
-    if (peer.is_live() && awaits(peer)) context_.sessions.lose(peer, why);
+  for (Peer& peer : context_.peers.in_use()) context_.sessions.recall(peer);
+  for (const Peer& peer : context_.peers.look_at_all()) {
+    if (peer.is_live() && awaits(peer)) context_.sessions.lose(context_.peer(peer.rank()), why);
   }
 }
 
@@ -197,10 +198,10 @@ void Messaging::fail_operations_on(ChannelId channel, const CauseRef& cause) {
 void Messaging::fail_operations_on_every_channel(const CauseRef& cause) {
   fail_local_operations(cause);
   backlog_.run([this, cause, rank = Rank{0}]() mutable {
-    Peer& peer = context_.peer(rank);
-    Operation* const send = take_first(peer.out.sends);
+    Operation* const send = take_first(context_.peer(rank).out.sends);
     if (send != nullptr) fail_revoked(*send, cause);
-    return send != nullptr || ++rank < context_.size();
+    if (send == nullptr) rank = context_.peers.next_in_use(rank);
+    return rank < context_.size();
   });
 }
 

@@ -263,7 +263,7 @@ std::unique_ptr<Arrival> Matcher::remove(Arrival& arrival) {
 
 bool Matcher::is_void(const Arrival& arrival) const {
   return arrival.envelope.sequence >= arrival.bucket->withdrawn_from ||
-         !peers_[arrival.envelope.key.peer].is_live();
+         !peers_.is_live(arrival.envelope.key.peer);
 }
 
 Arrival* Matcher::first_arrival_in(SourceBucket* bucket) const {

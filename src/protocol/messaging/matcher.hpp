@@ -61,7 +61,7 @@ class Matcher {
     std::uint32_t number = 0;  ///< The source's rank, or the set's id.
   };
 
-  Matcher(std::span<Peer> peers, Rank self, Shards& shards = Shards::none())
+  Matcher(Peers& peers, Rank self, Shards& shards = Shards::none())
       : shards_(shards), peers_(peers), sets_(peers, self) {}
 
   [[nodiscard]] std::size_t job_size() const { return peers_.size(); }
@@ -124,7 +124,7 @@ class Matcher {
   void note_new_back(ReceiveQueue& queue);
 
   Shards& shards_;
-  std::span<Peer> peers_;
+  Peers& peers_;
   SourceSets sets_;
   SortedSet<TagBucket, &TagBucket::by_key> tags_with_arrivals_;
   PerSlice<Table<SourceBucket>> by_source_{shards_};

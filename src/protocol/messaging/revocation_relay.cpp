@@ -47,7 +47,7 @@ bool RevocationRelay::is_in_session_with(const Peer& peer) const {
 
 RevocationRelay::Census RevocationRelay::take_census() const {
   Census census;
-  for (const Peer& peer : context_.peers) {
+  for (const Peer& peer : context_.peers.look_at_all()) {
     if (context_.is_self(peer) || peer.has_left || peer.member.is_vacancy()) continue;
     if (peer.session == 0) {
       census.has_newcomer = census.has_newcomer || !peer.is_suspected();
@@ -89,10 +89,11 @@ void RevocationRelay::pass_on(std::size_t most_on_their_way) {
   const bool are_few = census.in_touch + (is_closing ? census.silent : 0) <= most_told_singly;
   if (!is_in_doubt() || (is_closing && !are_few)) return flood(most_on_their_way);
   if (!are_few) return;
-  for (Peer& peer : context_.peers) {
+  for (const Peer& peer : context_.peers.look_at_all()) {
     if (context_.is_self(peer) || peer.has_left || (is_silent(peer) && !is_closing)) continue;
     // Two replacements that joined together need no readmission, and only a call shows that.
-    if (is_in_session_with(peer) || peer.member.generation > 0) revocations_.tell(peer);
+    if (is_in_session_with(peer) || peer.member.generation > 0)
+      revocations_.tell(context_.peer(peer.rank()));
   }
 }
 

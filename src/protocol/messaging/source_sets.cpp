@@ -13,7 +13,7 @@ std::uint64_t hash_of(std::span<const Rank> ranks) {
 
 }  // namespace
 
-SourceSets::SourceSets(std::span<const Peer> peers, Rank self)
+SourceSets::SourceSets(const Peers& peers, Rank self)
     : peers_(peers), self_(self), sets_with_(peers.size()) {
   reviewed_.push_back(any_);
 }
@@ -54,7 +54,7 @@ void SourceSets::release(SourceSet& set) {
 void SourceSets::note_change(Rank rank) {
   ++changes_;
   if (is_gone_[rank]) std::erase(gone_, rank);
-  is_gone_[rank] = !peers_[rank].is_live();
+  is_gone_[rank] = !peers_.is_live(rank);
   if (is_gone_[rank]) gone_.push_back(rank);
 }
 
@@ -65,7 +65,8 @@ Obstacle SourceSets::judge(const SourceSet& set) const {
   std::size_t left = 0;
   Rank last = 0;
   for (const Rank rank : few_are_gone ? std::span(gone_) : sources.ranks()) {
-    const Peer& peer = peers_[rank];
+    if (peers_.find(rank) == nullptr) continue;
+    const Peer& peer = *peers_.find(rank);
     if (peer.is_live() || rank == self_ || !sources.contains(rank)) continue;
     if (sources.is_any() && peer.is_out_of_view) {
       --members;
@@ -78,9 +79,9 @@ Obstacle SourceSets::judge(const SourceSet& set) const {
   const bool some_stay = left + (sources.contains(self_) ? 1 : 0) < members;
   if (left == 0 || (some_stay && !set.needs_all)) return {};
   if (gone_.back() != self_ && sources.contains(gone_.back()) &&
-      peers_[gone_.back()].state == PeerState::left)
+      peers_.find(gone_.back())->state == PeerState::left)
     last = gone_.back();
-  return {peers_[last].cause, last};
+  return {peers_.find(last)->cause, last};
 }
 
 void SourceSets::pass(SourceSet& set) {

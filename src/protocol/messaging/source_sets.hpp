@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "protocol/messaging/failures.hpp"
-#include "protocol/peer.hpp"
+#include "protocol/peers.hpp"
 
 namespace landfall::protocol {
 
@@ -26,7 +26,7 @@ struct SourceSet {
 /// for each receive.
 class SourceSets {
  public:
-  SourceSets(std::span<const Peer> peers, Rank self);
+  SourceSets(const Peers& peers, Rank self);
 
   SourceSet& any() { return any_; }
   /// The set lasts until each call has been matched by a `release`.
@@ -60,7 +60,7 @@ class SourceSets {
 
   [[nodiscard]] Obstacle judge(const SourceSet& set) const;
 
-  std::span<const Peer> peers_;
+  const Peers& peers_;
   Rank self_;
   List<SourceSet, &SourceSet::hook> reviewed_;
   List<SourceSet, &SourceSet::hook> unreviewed_;

@@ -155,7 +155,9 @@ void Links::adopt(Peer& peer, Batch sends) {
 ExpressLane::Entry Links::claim_lane(Operation& send, ExpressLane::Space& space,
                                      ExpressLane::Parcel& parcel) {
   using Entry = ExpressLane::Entry;
-  ExpressLane& lane = context_.peer(send.peer()).lane;
+  Peer* const peer = context_.peers.find(send.peer());
+  if (peer == nullptr) return Entry::refused;
+  ExpressLane& lane = peer->lane;
   const bool is_eager = send.size <= context_.config.eager_bytes;
   if (!lane.is_open(send.posted_at) ||
       !(is_eager ? lane.has_room_for(send.size) : lane.has_room_for_head(send.size)))

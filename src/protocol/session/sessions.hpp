@@ -53,6 +53,7 @@ class Sessions final : public Connector::Client {
 
   /// Whenever the `Watchlist` looks at the peer. Returns whether this node waits for it.
   bool review(Peer& peer);
+  [[nodiscard]] bool is_awaited(const Peer& peer) const;
   /// Whether it must be reviewed at the next tick too.
   [[nodiscard]] bool needs_attention(const Peer& peer) const;
   /// Whether a live peer is worth a connection.
@@ -121,7 +122,6 @@ class Sessions final : public Connector::Client {
   bool take_answer(Peer& peer, const Greeted& greeted);
   void take_control_answer(Peer& peer, wire::Verdict verdict);
   void hand_to_bulk(Greeted greeted);
-  [[nodiscard]] bool is_awaited(const Peer& peer) const;
   [[nodiscard]] bool is_farewell_needless(const Peer& peer) const;
   [[nodiscard]] bool is_short_of_sockets() const;
   [[nodiscard]] std::string with_shortage(const std::string& why) const;

@@ -36,8 +36,9 @@ Sessions::Sessions(const NodeContext& context, Links& links, Connector& connecto
       tile_troubles_(context.config) {}
 
 void Sessions::start() {
-  for (Peer& peer : context_.peers) {
-    if (!peer.member.is_vacancy()) continue;
+  for (Rank rank = 0; rank < context_.size(); ++rank) {
+    if (!context_.peers.member_of(rank).is_vacancy()) continue;
+    Peer& peer = context_.peer(rank);
     set_state(peer, PeerState::lost);
     peer.cause = make_cause(ErrorCode::peer_lost, std::string(lost_prefix) + is_retired);
     messaging_.inbox().matcher().sets().note_change(peer.rank());
@@ -108,7 +109,7 @@ wire::Letter Sessions::answer_handover(const wire::Greeting& greeting, wire::Gre
   if (end_cause_ || greeting.target_life != context_.self().member.life ||
       sender.rank >= context_.size()) {
     answer.verdict = Verdict::wrong_peer;
-  } else if (context_.peer(sender.rank).member.supersedes(sender)) {
+  } else if (context_.peers.member_of(sender.rank).supersedes(sender)) {
     answer.verdict = Verdict::replaced;
   } else if (!handovers_.find) {
     answer.verdict = Verdict::not_yet;
@@ -127,14 +128,14 @@ const wire::Member& Sessions::newest_process_of(const Peer& peer) const {
 
 std::string Sessions::members() {
   std::string bytes;
-  for (const Peer& peer : context_.peers)
+  for (const Peer& peer : context_.peers.look_at_all())
     bytes.append(reinterpret_cast<const char*>(&peer.member), sizeof peer.member);
   return bytes;
 }
 
 std::vector<wire::Standing> Sessions::standings() {
   std::vector<wire::Standing> standings;
-  for (const Peer& peer : context_.peers) {
+  for (const Peer& peer : context_.peers.look_at_all()) {
     if (peer.member.is_changed() || peer.has_left)
       standings.push_back({peer.member, peer.has_left ? 1U : 0U});
   }

@@ -31,7 +31,7 @@ void Sessions::set_handler(PeerEventHandler handler) {
   if (other) return context_.ledger.add_job([other = std::move(other)] {});
   if (is_closing()) return;
   if (end_cause_) return announce(PeerEvent::Kind::replaced, context_.self(), end_cause_->text);
-  for (const Peer& peer : context_.peers) {
+  for (const Peer& peer : context_.peers.in_use()) {
     if (peer.is_live()) continue;
     announce(peer.state == PeerState::left ? PeerEvent::Kind::left : PeerEvent::Kind::lost, peer,
              peer.cause->text);
@@ -49,7 +49,8 @@ void Sessions::announce(PeerEvent::Kind kind, const Peer& peer, std::string caus
 bool Sessions::is_awaited(const Peer& peer) const {
   if (context_.is_self(peer) || peer.state == PeerState::lost) return false;
   if (is_closing()) return owes_farewell(peer);
-  return peer.state != PeerState::left && (peer.is_watched || messaging_.awaits(peer));
+  return peer.state != PeerState::left &&
+         (views_.are_used() || watchlist_.is_watched(peer.rank()) || messaging_.awaits(peer));
 }
 
 bool Sessions::has_business_with(const Peer& peer) const {
@@ -232,14 +233,15 @@ void Sessions::be_replaced() {
     end_cause_ = make_cause(ErrorCode::replaced, why);
     messaging_.fail_local_operations(end_cause_);
   }
-  for (Peer& peer : context_.peers) {
+  for (Rank rank = 0; rank < context_.size(); ++rank) {
+    Peer& peer = context_.peer(rank);
     end(peer, PeerState::lost, end_cause_, false);
     disconnect(peer);
   }
 }
 
 void Sessions::begin_exit(bool closes) {
-  for (Peer& peer : context_.peers) {
+  for (Peer& peer : context_.peers.in_use()) {
     links_.recall(peer);
     messaging_.outbox().give_back_buffers(peer);
   }
@@ -270,7 +272,7 @@ void Sessions::begin_closing(Duration time_spent) {
   if (handler_) context_.ledger.add_job([handler = std::move(handler_)] {});
   handovers_ = {};
   if (!end_cause_) end_cause_ = make_cause(ErrorCode::closed);
-  for (Peer& peer : context_.peers) {
+  for (Peer& peer : context_.peers.in_use()) {
     if (peer.state == PeerState::readmitting) lose(peer, "this node is closing");
     // It may be waiting for a confirmation that only a farewell can rule out.
     peer.awaits_farewell = peer.is_live() && messaging_.keeps_waiting(peer);
@@ -337,14 +339,18 @@ bool Sessions::finish_closing() {
   if (!is_closing() || closed_) return closed_;
   if (context_.now() - closing_since_ < context_.config.longest_close()) {
     if (!links_.empty()) return false;
-    const auto owed = [this](const Peer& peer) { return owes_farewell(peer); };
-    if (std::ranges::any_of(context_.peers, owed)) return false;
+    for (const Peer& peer : context_.peers.in_use()) {
+      if (owes_farewell(peer)) return false;
+    }
   }
   closed_ = true;
-  for (Peer& peer : context_.peers) {
+  for (Peer& peer : context_.peers.in_use()) {
     if (peer.is_live()) end(peer, PeerState::left, end_cause_, false);
     disconnect(peer);
   }
+  counts_[static_cast<std::size_t>(PeerState::left)] +=
+      context_.peers.end_unused(PeerState::left, end_cause_);
+  context_.ledger.note_session(no_peer, /*is_live=*/false, /*is_loss=*/false);
   connector_.hang_up_on_everyone();
   context_.tell_health(std::mem_fn(&Health::finish_closing));
   return true;

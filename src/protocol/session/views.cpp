@@ -9,10 +9,7 @@
 
 namespace landfall::protocol {
 
-void Views::start(Function<void()> on_change) {
-  on_change_ = std::move(on_change);
-  for (Peer& peer : context_.peers) peer.is_watched = true;
-}
+void Views::start(Function<void()> on_change) { on_change_ = std::move(on_change); }
 
 void Views::follow_log(std::span<const wire::Member> holders) {
   has_met_a_keeper_ = true;
@@ -35,9 +32,11 @@ void Views::enter(std::uint64_t number, std::span<const wire::Member> holders) {
   is_over_ = false;
   broken_lives_.clear();
   for (const wire::Member& holder : holders) {
-    Peer& peer = context_.peer(holder.rank);
-    if (std::exchange(peer.is_out_of_view, holder.is_vacancy()) != holder.is_vacancy())
+    if (context_.peers.look_at(holder.rank).is_out_of_view != holder.is_vacancy()) {
+      context_.peer(holder.rank).is_out_of_view = holder.is_vacancy();
       messaging_.inbox().matcher().sets().note_change(holder.rank);
+    }
+    const Peer& peer = context_.peers.look_at(holder.rank);
     const bool is_as_logged =
         holder.is_vacancy() ? !peer.is_live()
                             : peer.member.life == holder.life && (peer.is_live() || peer.has_left);
@@ -103,7 +102,7 @@ void Views::handle_proofs(std::uint64_t round, std::vector<Rank> unproven) {
 bool Views::has_every_verdict(std::span<const wire::Member> holders,
                               const wire::ViewReport& report) const {
   return unproven_ && std::ranges::all_of(*unproven_, [&](Rank rank) {
-           const Peer& peer = context_.peer(rank);
+           const Peer& peer = context_.peers.look_at(rank);
            // Nothing is awaited of a process that has not introduced itself.
            return holders[rank].is_vacancy() || peer.member.life != holders[rank].life ||
                   peer.has_left || report.unreachable.contains(rank);
@@ -119,12 +118,12 @@ void Views::take_stock(std::span<const wire::Member> holders, bool is_asking,
   // A commit waits for every member that has not closed, and so does a new keeper.
   const bool names_the_closed = !are_used() || (report.commit && !is_asking);
   for (const wire::Member& holder : names_the_closed ? holders : holders.first(0)) {
-    const Peer& peer = context_.peer(holder.rank);
+    const Peer& peer = context_.peers.look_at(holder.rank);
     if (!holder.is_vacancy() && peer.member.life == holder.life && peer.has_left)
       report.closed.insert(holder.rank);
   }
   report.knows_more = std::ranges::any_of(holders, [this](const wire::Member& holder) {
-    return context_.peer(holder.rank).member.supersedes(holder);
+    return context_.peers.member_of(holder.rank).supersedes(holder);
   });
   if (are_used() && is_over_) list_the_missing(holders, is_asking, report);
   if (has_every_verdict(holders, report)) report.answered_round = round_;
@@ -140,7 +139,7 @@ void Views::list_the_missing(std::span<const wire::Member> holders, bool is_aski
       continue;
     }
     // Without the losses of the busy ranks, the first to ask would seem to be the one at fault.
-    const Peer& peer = context_.peer(holder.rank);
+    const Peer& peer = context_.peers.look_at(holder.rank);
     if (!peer.is_live() && peer.is_suspected() && has_lost(holder))
       report.unreachable.insert(holder.rank);
   }
@@ -157,7 +156,7 @@ bool Views::has_lost(const wire::Member& holder) const {
 }
 
 bool Views::reach(const wire::Member& holder, wire::ViewReport& report) {
-  Peer& peer = context_.peer(holder.rank);
+  const Peer& peer = context_.peers.look_at(holder.rank);
   if (holder.supersedes(peer.member)) {
     await_newcomer(holder);
   } else if (peer.member.life != holder.life) {
@@ -168,7 +167,7 @@ bool Views::reach(const wire::Member& holder, wire::ViewReport& report) {
     // A verdict that is nearly due would end the next view as it begins, even if the peer is back.
     return peer.suspected_since > context_.now() - context_.config.lose_after() / 2;
   } else if (peer.state != PeerState::lost || !messaging_.has_leftovers(holder.rank)) {
-    sessions_.begin_readmission(peer);
+    sessions_.begin_readmission(context_.peer(holder.rank));
     // One that answers "not yet" is only busy, and a new one has yet to be tried in full.
     if (!peer.unadmitted && has_lost(holder)) report.unreachable.insert(holder.rank);
   }

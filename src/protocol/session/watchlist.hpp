@@ -7,6 +7,7 @@
 
 #include <absl/container/fixed_array.h>
 
+#include "landfall/sources.hpp"
 #include "protocol/health/health.hpp"
 
 namespace landfall::protocol {
@@ -35,6 +36,14 @@ class Watchlist {
   [[nodiscard]] bool is_current(Rank rank, Epoch epoch) const {
     return entries_[rank].epoch == epoch;
   }
+  /// From now on they are awaited, whether or not any operation involves them.
+  void watch(const Sources& peers) {
+    if (peers.is_any()) is_watched_.assign(is_watched_.size(), true);
+    for (const Rank rank : peers.ranks()) {
+      if (rank < is_watched_.size()) is_watched_[rank] = true;
+    }
+  }
+  [[nodiscard]] bool is_watched(Rank rank) const { return is_watched_[rank]; }
   /// The next sweep looks at the peer.
   void attend(Rank rank) {
     if (!std::exchange(is_attended_[rank], true)) attended_.push_back(rank);
@@ -83,6 +92,7 @@ class Watchlist {
   std::vector<Entry> entries_;
   /// The rank is in one of the two lists. In an `Entry` this would take 8 bytes.
   absl::FixedArray<bool, 0> is_attended_ = absl::FixedArray<bool, 0>(entries_.size(), false);
+  std::vector<bool> is_watched_ = std::vector<bool>(entries_.size());
   std::vector<Rank> attended_;
   std::vector<Rank> sweep_;  ///< What is left of it, last first.
   Rank next_in_turn_ = 0;

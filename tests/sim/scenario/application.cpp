@@ -271,7 +271,7 @@ void Application::crash(Station::State state) {
 void Application::check_limits() {
   const protocol::Config& config = process_->engine().config();
   std::uint64_t early_bytes = 0;
-  for (const protocol::Peer& peer : process_->engine().peers()) {
+  for (const protocol::Peer& peer : process_->engine().peers().in_use()) {
     for (const protocol::Arrival& arrival : peer.in.arrivals) {
       early_bytes += sizeof arrival + (arrival.payload ? arrival.envelope.size : 0);
     }

@@ -169,7 +169,7 @@ void Program::ask_if_its_source_has_closed() {
   const std::vector<Rank> members = members_of(view_);
   const auto own = std::ranges::find(members, self_.rank);
   const Rank source = own == members.begin() ? members.back() : *std::prev(own);
-  process_.post([this, source](Engine& engine) { is_asking_ |= engine.peers()[source].has_left; });
+  process_.post([this, source](Engine& engine) { is_asking_ |= engine.peer(source).has_left; });
 }
 
 void Program::ask_after_a_task(std::uint64_t failed_view) {
