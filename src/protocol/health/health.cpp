@@ -299,6 +299,8 @@ void Health::continue_closing() {
   const bool is_done = has_handed_over() && !router_.is_relaying();
   const bool may_go = is_replaced_ || is_done || closing_for >= config_.longest_close();
   if (stage_ != Stage::handing_over || !may_go) return;
+  // Two closing ranks with a dead link between them may have no other way to hear of each other.
+  if (version_spread_ < gossip_.version()) overlay_.send_heartbeats();
   if (!is_replaced_) overlay_.flush();
   stage_ = Stage::finished;
   host_.tell_engine(std::mem_fn(&HealthClient::handle_health_finished));

@@ -333,15 +333,16 @@ TEST(Routes, RanksWithFewSocketsRelayBesideTheirOwnTraffic) {
 }
 
 TEST(Routes, AJobWithADeadLinkClosesInUnderThreeSeconds) {
-  for (const bool was_noticed : {false, true}) {
-    Script script({.size = 3});
+  for (std::uint64_t run = 0; run < 40; ++run) {
+    const bool was_noticed = run % 2 == 1;
+    Script script({.size = 3, .seed = 1 + run / 2});
     expect_trade_within(1s, script, 0, 1);
     script.cut_both_ways(0, 1, for_good);
     if (was_noticed) expect_trade_within(longest_delay, script, 0, 1);
     for (const Rank rank : {2, 1, 0}) script.close(rank);
     script.run_for(longest_delay);
     for (const Rank rank : ranks(0, 3))
-      EXPECT_TRUE(script.process(rank).life().closed) << rank << ", noticed: " << was_noticed;
+      EXPECT_TRUE(script.process(rank).life().closed) << rank << " in run " << run;
   }
 }
 
