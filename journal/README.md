@@ -126,6 +126,8 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [The performance of 0.1.0](performance-of-0.1.0.md)
 - [The performance of 0.2](performance-of-0.2.md)
 - [The performance of 1e30fed, shortly before 0.4](performance-of-1e30fed.md)
+- [Every case of the benchmarks](all-figures.md)
+- [Figures from before 0.6](figures-before-0.6.md)
 - [The gate](the-gate.md)
 - [The main job beside the peers](the-main-job-beside-the-peers.md)
 - [What the hub of the main job paid for each turn](the-hubs-turns.md)

@@ -78,32 +78,60 @@ endpoint by force. It is probably the tile that had begun to arrive. `failure` r
 Each figure is the median of one or two trials, from `bench/results/trials`. "none" is a set-up that
 crashed, passed its time limit, left the link idle or gave no figure. `bench/redraw` rewrites these tables.
 
+### fat
+
+<!-- fat -->
+|Records a second each way|Options|150us|1ms|64-peers|blocks|one-tag|50us|20ms|shallow|blocks-12-cores|one-tag-one-peer|300us|2-peers|32k|tiles|
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+|mpi-plain|`--reserve 1`|16,000||||||||||||||
+|mpi-probe|`--probe --reserve 1`|54,600|34,000|48,900|8,610|69,700|64,900|1,800|54,400|8,700|76,900|57,900|72,400|28,100||
+|mpi-probe-nap|`--probe --wait nap`||33,100|||||1,810||||||||
+|mpi-probe-chunks|`--probe --reserve 1 --chunk 1m --cap 4`||||||||||||||none|
+|ucx-spin-2|`--lanes 2 --reserve 2`|62,800||||||||||||||
+|ucx-spin-4-by-peer|`--lanes 4 --reserve 4 --by-peer`|154,000||137,000||138,000|86,400||127,000|||93,000|110,000||88,400|
+|ucx-sleep|`--wait sleep`||34,900||8,590|||1,880||8,290|89,700|||||
+|ucx-sleep-4|`--wait sleep --lanes 4`|140,000||95,300|19,300||80,600||129,000|13,900||91,400|127,000|78,000||
+|ucx-sleep-4-by-peer|`--wait sleep --lanes 4 --by-peer`|148,000|34,200|124,000|20,600|123,000|81,600|1,870|108,000|13,900||94,400|104,000|80,200|66,200|
+|ucx-sleep-8-by-peer|`--wait sleep --lanes 8 --by-peer`|148,000|32,400|130,000||129,000|92,700|1,860|111,000|||90,700|118,000|85,400||
+|ucx-sleep-4-eager|`--wait sleep --lanes 4 --by-peer UCX_RNDV_THRESH=8m`||||17,700|||||13,800||||80,700||
+|ucx-sleep-split|`--wait sleep --lanes 4 --record-lane 4k`||||||||||||||none|
+|zeromq-sleep|`--wait sleep`||34,200||6,240|||1,870||6,070|72,300|||||
+|zeromq-sleep-2-by-peer|`--wait sleep --lanes 2 --by-peer`|121,000|32,600|95,400|12,600|114,000|99,500|1,860|92,300|13,300||88,000|132,000|31,500||
+|zeromq-sleep-4|`--wait sleep --lanes 4`|137,000||106,000|||78,000||125,000|||83,900|138,000|||
+|zeromq-sleep-4-by-peer|`--wait sleep --lanes 4 --by-peer`|140,000|30,700|118,000|16,800|126,000|85,900|1,860|124,000|12,900||86,900|137,000|60,600||
+|zeromq-sleep-4-chunks|`--wait sleep --lanes 4 --by-peer --chunk 1m --cap 2`||||||||||||||43,200|
+|zeromq-sleep-split-chunks|`--wait sleep --lanes 4 --record-lane 4k --chunk 1m --cap 2`||||||||||||||none|
+|Cores used by others||0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|
+<!-- /fat -->
+
 ### graph
 
 <!-- graph -->
-|Run time / lower bound|Options|record-chain|block-chain-200k|open-chain|busy-sink|block-chain-16k|block-chain-1m|block-chain-4m|block-chain-16k-2ms|block-chain-200k-2ms|block-chain-1m-2ms|block-chain-4m-2ms|incast-2|incast-7|incast-31|ranked-fan-out|ranked-fan-out-paths|ranked-fan-out-flows|transpose-32|transpose-32-warm|seismic-8x4|seismic-2x16|compute-8x4|path-8x4|link-out-8x4|link-in-8x4|depth-8x4|path-2x16|link-out-2x16|halo-8x4|sweep-8x4|multigrid-8x4|cg-8x4|tiled-cholesky-8x4|multifrontal-8x4|
-|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
-|mpi-plain|`--reserve 1`|3.68|1.36||2.72|3.07|1.23|1.20|37.6|20.6|5.86|3.30|2.44|1.61||1.16|1.35|1.73||||||||||||||||||
-|mpi-probe-chunks|`--probe --reserve 1 --receives early --chunk 1m --cap 4`||||||||||||||||||||1.48|1.95||1.38||||1.43||||||||
-|mpi-probe-nap|`--probe --wait nap`||||||||||||||1.62||||1.79|1.83|||||||1.98|||||||||
-|mpi-probe-nap-chunks|`--probe --wait nap --receives early --chunk 1m --cap 4`||||||||||||||||||||1.49|1.90|1.32|1.51||||1.49||||||||
-|ucx-spin-eager|`--reserve 1 UCX_RNDV_THRESH=8m`|3.36|1.39||1.34|2.72|1.21|1.19|37.3|8.14|3.26|2.82||||||||||||||||||1.45|1.54|1.70|2.26|1.42|1.58|
-|ucx-spin-split|`--reserve 1 --record-lane 64k`||||||||||||||||||||1.55|1.57|||1.10|1.16|1.46||1.03|||||||
-|ucx-sleep|`--wait sleep --direct`|3.86|1.28|1.38||2.99|1.19|1.17|36.6|8.77|3.59|2.90|||1.48||||2.26|1.80|||||||1.47|||||||||
-|ucx-sleep-eager|`--wait sleep --direct UCX_RNDV_THRESH=8m`|3.77|1.43|1.35|1.71|3.03|1.19|1.18|36.9|8.89|3.61|2.88|1.12|1.15|1.52||||1.94|1.40||||||||||1.50|1.64|1.94|2.72|1.13|1.29|
-|ucx-sleep-split|`--wait sleep --record-lane 64k`||||1.44||||||||1.14|1.28|1.51|1.27|1.51|1.74|2.03|1.38|1.54|1.77|1.17|1.64|1.09|1.17|1.39|1.86|1.02|1.47|1.68|2.06|2.72|1.12|1.25|
-|ucx-sleep-split-pin|`--wait sleep --direct --record-lane 64k --pin yes`||||||||||||||||||||1.72|2.25|1.18|1.58|||1.77|1.79||1.53|1.60|2.00|2.43|1.09|1.20|
-|ucx-sleep-split-chunks|`--wait sleep --record-lane 64k --receives early --chunk 1m --cap 4`|||||||||||||||1.08|3.86|9.56|||1.53|1.81|1.20|1.39|1.04|1.14||1.54|1.02|||||||
-|ucx-sleep-split-4|`--wait sleep --record-lane 64k --lanes 4`|||||||||||||||1.19|1.53|1.76||||||||||||||||||
-|zeromq-sleep|`--wait sleep --direct`|7.33|2.25|2.39|1.43|5.67|1.53|1.44|41.3|9.37|4.17|3.15|1.18|1.19|1.62||||1.44|1.31||||||||||1.61|1.97|2.22|3.62|1.14|1.32|
-|zeromq-sleep-split-chunks|`--wait sleep --record-lane 64k --chunk 1m --cap 2`||||||||||||||||||||1.67|1.63|1.26|1.34|1.11|1.31||1.37|1.13|||||||
-|mpi-nap-binomial|`--probe --wait nap --broadcast binomial`|||||||||||||||||||||||||||||||||||
-|mpi-nap-chain|`--probe --wait nap --broadcast chain`|||||||||||||||||||||||||||||||||||
-|ucx-sleep-binomial|`--wait sleep --record-lane 64k --broadcast binomial`|||||||||||||||||||||||||||||||||||
-|ucx-sleep-chain|`--wait sleep --record-lane 64k --broadcast chain`|||||||||||||||||||||||||||||||||||
-|zeromq-sleep-binomial|`--wait sleep --record-lane 64k --chunk 1m --cap 2 --broadcast binomial`|||||||||||||||||||||||||||||||||||
-|zeromq-sleep-chain|`--wait sleep --record-lane 64k --chunk 1m --cap 2 --broadcast chain`|||||||||||||||||||||||||||||||||||
-|Cores used by others||0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|
+|Run time / lower bound|Options|record-chain|block-chain-200k|open-chain|busy-sink|block-chain-16k|block-chain-1m|block-chain-4m|block-chain-16k-2ms|block-chain-200k-2ms|block-chain-1m-2ms|block-chain-4m-2ms|incast-2|incast-7|incast-31|ranked-fan-out|ranked-fan-out-paths|ranked-fan-out-flows|transpose-32|transpose-32-warm|seismic-8x4|seismic-2x16|compute-8x4|path-8x4|link-out-8x4|link-in-8x4|depth-8x4|path-2x16|link-out-2x16|halo-8x4|sweep-8x4|multigrid-8x4|cg-8x4|tiled-cholesky-8x4|multifrontal-8x4|star-fat|
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+|mpi-plain|`--reserve 1`|3.68|1.36||2.72|3.07|1.23|1.20|37.6|20.6|5.86|3.30|2.44|1.61||1.16|1.35|1.73|||||||||||||||||||
+|mpi-probe-chunks|`--probe --reserve 1 --receives early --chunk 1m --cap 4`||||||||||||||||||||1.48|1.95||1.38||||1.43|||||||||
+|mpi-probe-nap|`--probe --wait nap`||||||||||||||1.62||||1.79|1.83|||||||1.98|||||||||4.97|
+|mpi-probe-nap-chunks|`--probe --wait nap --receives early --chunk 1m --cap 4`||||||||||||||||||||1.49|1.90|1.32|1.51||||1.49|||||||||
+|ucx-spin-eager|`--reserve 1 UCX_RNDV_THRESH=8m`|3.36|1.39||1.34|2.72|1.21|1.19|37.3|8.14|3.26|2.82||||||||||||||||||1.45|1.54|1.70|2.26|1.42|1.58||
+|ucx-spin-split|`--reserve 1 --record-lane 64k`||||||||||||||||||||1.55|1.57|||1.10|1.16|1.46||1.03||||||||
+|ucx-sleep|`--wait sleep --direct`|3.86|1.28|1.38||2.99|1.19|1.17|36.6|8.77|3.59|2.90|||1.48||||2.26|1.80|||||||1.47||||||||||
+|ucx-sleep-eager|`--wait sleep --direct UCX_RNDV_THRESH=8m`|3.77|1.43|1.35|1.71|3.03|1.19|1.18|36.9|8.89|3.61|2.88|1.12|1.15|1.52||||1.94|1.40||||||||||1.50|1.64|1.94|2.72|1.13|1.29||
+|ucx-sleep-split|`--wait sleep --record-lane 64k`||||1.44||||||||1.14|1.28|1.51|1.27|1.51|1.74|2.03|1.38|1.54|1.77|1.17|1.64|1.09|1.17|1.39|1.86|1.02|1.47|1.68|2.06|2.72|1.12|1.25||
+|ucx-sleep-split-pin|`--wait sleep --direct --record-lane 64k --pin yes`||||||||||||||||||||1.72|2.25|1.18|1.58|||1.77|1.79||1.53|1.60|2.00|2.43|1.09|1.20||
+|ucx-sleep-split-chunks|`--wait sleep --record-lane 64k --receives early --chunk 1m --cap 4`|||||||||||||||1.08|3.86|9.56|||1.53|1.81|1.20|1.39|1.04|1.14||1.54|1.02||||||||
+|ucx-sleep-split-4|`--wait sleep --record-lane 64k --lanes 4`|||||||||||||||1.19|1.53|1.76|||||||||||||||||||
+|ucx-sleep-4-by-peer|`--wait sleep --lanes 4 --by-peer`|||||||||||||||||||||||||||||||||||2.77|
+|zeromq-sleep-4-by-peer|`--wait sleep --lanes 4 --by-peer`|||||||||||||||||||||||||||||||||||2.37|
+|zeromq-sleep|`--wait sleep --direct`|7.33|2.25|2.39|1.43|5.67|1.53|1.44|41.3|9.37|4.17|3.15|1.18|1.19|1.62||||1.44|1.31||||||||||1.61|1.97|2.22|3.62|1.14|1.32||
+|zeromq-sleep-split-chunks|`--wait sleep --record-lane 64k --chunk 1m --cap 2`||||||||||||||||||||1.67|1.63|1.26|1.34|1.11|1.31||1.37|1.13||||||||
+|mpi-nap-binomial|`--probe --wait nap --broadcast binomial`||||||||||||||||||||||||||||||||||||
+|mpi-nap-chain|`--probe --wait nap --broadcast chain`||||||||||||||||||||||||||||||||||||
+|ucx-sleep-binomial|`--wait sleep --record-lane 64k --broadcast binomial`||||||||||||||||||||||||||||||||||||
+|ucx-sleep-chain|`--wait sleep --record-lane 64k --broadcast chain`||||||||||||||||||||||||||||||||||||
+|zeromq-sleep-binomial|`--wait sleep --record-lane 64k --chunk 1m --cap 2 --broadcast binomial`||||||||||||||||||||||||||||||||||||
+|zeromq-sleep-chain|`--wait sleep --record-lane 64k --chunk 1m --cap 2 --broadcast chain`||||||||||||||||||||||||||||||||||||
+|Cores used by others||0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|
 <!-- /graph -->
 
 ### fine

@@ -38,7 +38,7 @@ grows with StarPU's limit on workers. The first row is of the mended library (91
 
 ## Fuzzing
 
-Nine of the [fuzzers](../docs/internals/testing.md#fuzzers) are new. In a last round of 75 s each, none found anything:
+Nine of the [fuzzers](../docs/internals/testing.md#kinds-of-test) are new. In a last round of 75 s each, none found anything:
 
 | Fuzzer | Inputs | Fuzzer | Inputs |
 |---|---|---|---|

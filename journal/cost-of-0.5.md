@@ -1,7 +1,7 @@
 # What the fixes of 0.5 cost
 
 The gate's seismic jobs take up to 1% longer than before. Two costs stand out. `popular-tiles` takes 6 to 7% longer, which on
-8ffd00da is a loss by [the gate's rule](../docs/internals/gate.md#reading-the-table), though without its two confirming runs.
+8ffd00da is a loss by [the gate's rule](../docs/internals/benchmarks.md#the-gate), though without its two confirming runs.
 A commit to a log in a folder takes 4 to 6% longer. Some other medians were worse in both series, within overlapping
 ranges, such as `chain-record` by 3 to 4%, the new graph without checkpoints by 2%, and a record's p99 in `tiles-10g`.
 No cause was traced, and nothing was tuned.

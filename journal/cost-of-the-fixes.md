@@ -33,7 +33,7 @@ release's, in the one pair of runs that its host left alone.
 | `close` beside a neighbour that has just stopped | It did not wait for that one | Up to 5.6 s |
 | Replacing a stopped or unreachable process, without `LANDFALL_EVICT` | | 3 s more |
 | A replacement's `join` beside a stopped or cut-off rank | 4 s | Until that rank answers or is replaced, or `join_timeout` |
-| The same beside a rank that has died on another host | 4 s | 5.6 s, or [as beside a silent one](../docs/reference/replacing.md#whom-a-replacement-waits-for) |
+| The same beside a rank that has died on another host | 4 s | 5.6 s, or [as beside a silent one](../docs/reference/replacing.md#what-happens) |
 | A rank that cannot be reached fails `join` after | 6 s | `join_timeout` |
 
 ## Formats

@@ -4,7 +4,7 @@
 
 `popular-tiles` took 1.46 to 1.84 s over a bound of 1.11 on 8 ranks at 10 Gbit/s, and 4.1 to 4.3 over 3.02 on
 32 at 1 Gbit/s. It was also the only such graph that had been run. Five more shapes were written for 8 ranks,
-all with Zipf's law. [The guide](../docs/reference/store.md#speed) describes them and has the results.
+all with Zipf's law. [The guide](../journal/figures-before-0.6.md#the-store) describes them and has the results.
 
 The tool was a log at the owner of each transfer's begin and end. In 16 slices of the run it shows how much
 of the hub's link went to first copies and to repeats, and what each rank received.

@@ -93,3 +93,9 @@ not say whether the link was silent or only slow. That first run was the fastest
 The lead over UCX is 8%.
 
 A start script that was not executable left the machines idle for three minutes, since I waited for its result and did not look at its log.
+
+## A correction
+
+This entry blames the idle workers on hops. A later model-made trial showed that the hubs are the limit. A hub has twice the others' work,
+so workers idle 47% of the time even at the bound. The 2,170 steps took 21 ms each, and a hop about 1 ms. On 8 ranks of 2 cores, the graph
+took 3.45 s without delay and 3.35 s with `--delay-us 1000`, and the hub's own tasks were 94% of the critical path.

@@ -48,7 +48,7 @@ links are equally busy. Of the 12 benchmark graphs, and the 15 patterns on 8 ran
 has such a block. So the others run the same code as before.
 
 The peers pass whole tiles down a chain or a binomial tree, in which each tile has other inner ranks.
-[The guide](../docs/reference/store.md#speed) has the figures.
+[The guide](../journal/figures-before-0.6.md#the-store) has the figures.
 
 ## What a model-made review found
 

@@ -5,7 +5,7 @@
 The fixes between 78584e8 and 0238eb5 made the main job 7 to 9% slower and halved the record rate, and
 nobody saw it until they were all in. An earlier rewrite was measured once, at its end, and was lost.
 So one command had to compare two versions on everything, quickly enough to run at each merge.
-[docs/gate.md](../docs/internals/gate.md) says how to use it.
+[docs/gate.md](../docs/internals/benchmarks.md#the-gate) says how to use it.
 
 ## How to run an old version
 
@@ -152,7 +152,7 @@ machines during dd6ff47's first pass, which gave the 6.71. The gate called no ro
 ## 0.3 and dd6ff47
 
 `bench/gate` gave these for 0238eb5 and dd6ff47, on two quiet hosts of one kind, with 32 cores of AMD EPYC. Each cell has the median of
-three runs, and then the worst. Such hosts differ by about 5% in a run time and 10% in a rate. [The gate](../docs/internals/gate.md) explains the rows and the floors.
+three runs, and then the worst. Such hosts differ by about 5% in a run time and 10% in a rate. [The gate](../docs/internals/benchmarks.md#the-gate) explains the rows and the floors.
 
 |Row|0.3|0.4|Floor|
 |---|---|---|---|
@@ -195,7 +195,7 @@ three runs, and then the worst. Such hosts differ by about 5% in a run time and 
 |after-pause, ms|16.7 17.1|6.33 6.46|5.30|
 |shallow-port, ms|3.12 3.54|2.31 2.46|1.93|
 
-The `2x16` rows of 0.4 have two [reserved cores](../docs/reference/reserved-cores.md). Part of the gain on graphs is the runner's, which keeps
+The `2x16` rows of 0.4 have two [reserved cores](../docs/reference/threading.md#reserved-cores). Part of the gain on graphs is the runner's, which keeps
 its workers on separate cores. With no core reserved, a record under tiles still misses the aim of 1 ms.
 
 ## 0e9f36c against 244ea65

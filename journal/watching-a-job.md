@@ -4,7 +4,7 @@
 
 In a model-made trial, `landfall status` put a slow rank first in 1 sample of 20 and a slow link in none.
 It reported a circle of waits in 17 of 20 samples of a healthy job. There was no endpoint to scrape, and
-no history. [docs/slow-jobs.md](../docs/guide/slow-jobs.md) and [docs/metrics.md](../docs/reference/metrics.md) describe the result.
+no history. [docs/slow-jobs.md](../docs/reference/watching.md) and [docs/metrics.md](../docs/reference/watching.md#metrics) describe the result.
 
 ## How to find what is slow
 

@@ -36,6 +36,7 @@ class Group:
     cases: list[str]
     beside: list[str] = field(default_factory=list)
     floor: str = ""
+    main: list[str] = field(default_factory=list)
 
 
 @dataclass
@@ -59,6 +60,7 @@ class Entry:
 class Case:
     scenario: str
     name: str
+    measured: str = ""
     entries: dict[str, Entry] = field(default_factory=dict)
 
     def get(self, setup: str) -> Entry | None:
@@ -71,13 +73,12 @@ class Case:
 
     def best_peer(self, pattern: str = "*") -> Entry | None:
         peers = [e for s, e in self.entries.items() if e.runs and is_peer(s) and fits(s, [pattern])]
-        best = max if self.scenario in ("rate", "bulk") else min
+        best = max if self.scenario in ("fat", "rate", "bulk") else min
         return best(peers, key=lambda entry: entry.median, default=None)
 
 
 @dataclass
 class Figures:
-    measured: list[str] = field(default_factory=list)
     cases: dict[tuple[str, str], Case] = field(default_factory=dict)
 
 
@@ -91,13 +92,14 @@ def parse(text: str) -> Figures:
     """A case that appears again replaces the earlier one."""
     figures = Figures()
     case = None
+    measured = ""
     for number, line in enumerate(map(str.strip, text.splitlines()), 1):
         try:
             if line.startswith("#"):
-                figures.measured.append(line.lstrip("# "))
+                measured = line.lstrip("# ")
             elif line.startswith("["):
                 scenario, name = line.strip("[]").split()
-                case = figures.cases[scenario, name] = Case(scenario, name)
+                case = figures.cases[scenario, name] = Case(scenario, name, measured)
             elif line and case:
                 setup, *words = line.split()
                 pairs = (word.split("=") for word in words if "=" in word)

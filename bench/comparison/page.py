@@ -3,17 +3,20 @@
 import re
 
 from comparison.figures import Case, Entry, Figures, Group, Reading
-from comparison.plan import LANDFALL, PLAIN_MPI, RELEASE, RELEASE_NAME
+from comparison.plan import LANDFALL, PLAIN_MPI, RELEASE, RELEASE_NAME, fits
 from comparison.text import number, table
 
 COOPERATING = "landfall-cooperating"
 FIRST_COMMIT = "earlier-first"
+BEST_RIVAL = "Best other library"
 COLUMNS = {
     "Cooperating": COOPERATING,
     RELEASE_NAME: RELEASE,
     "First commit": FIRST_COMMIT,
     "`MPI_Testsome`": PLAIN_MPI,
 }
+# The page compares today's version with other libraries. The other columns are the journal's.
+MAIN_COLUMNS = ["Case", "Floor", "Landfall", "`MPI_Testsome`", BEST_RIVAL]
 
 
 def cell(entry: Entry | None, with_range: bool = False) -> str:
@@ -54,13 +57,17 @@ def natural_order(name: str) -> str:
     return re.sub(r"\d+", lambda digits: digits[0].zfill(6), name)
 
 
+def provenance(cases: list[Case]) -> str:
+    return f"Measured at {'; and at '.join(dict.fromkeys(case.measured for case in cases))}."
+
+
 def case_table(
-    name: str, figures: Figures, readings: dict[str, Reading], groups: list[Group]
+    figures: Figures, readings: dict[str, Reading], groups: list[Group], only_main: bool = False
 ) -> str:
     """Leaves out the cases and the columns that have no figures."""
-    keys = [(g.scenario, case) for g in groups if g.table == name for case in g.cases]
+    keys = [(g.scenario, c) for g in groups for c in g.cases if not only_main or fits(c, g.main)]
     cases = [figures.cases[key] for key in keys if key in figures.cases]
-    if name == "patterns":
+    if groups[0].table == "patterns":
         cases.sort(key=lambda case: natural_order(case.name))
     mixed = len({case.scenario for case in cases}) > 1
 
@@ -73,32 +80,29 @@ def case_table(
         "Floor": [floor_cell(case) for case in cases],
         "Landfall": [cell(case.entries[LANDFALL], with_range=True) for case in cases],
         **{head: [cell(c.entries.get(setup)) for c in cases] for head, setup in COLUMNS.items()},
-        "Best peer": [peer_cell(case) for case in cases],
+        BEST_RIVAL: [peer_cell(case) for case in cases],
         "Share of its loss": [loss_cell(case) for case in cases],
     }
-    columns = {head: cells for head, cells in columns.items() if any(cells)}
-    return table(list(columns), [list(row) for row in zip(*columns.values(), strict=True)])
+    heads = [head for head in (MAIN_COLUMNS if only_main else columns) if any(columns[head])]
+    rows = zip(*(columns[head] for head in heads), strict=True)
+    return f"{table(heads, [list(row) for row in rows])}\n\n{provenance(cases)}"
 
 
-# The title, scenario and case of each row, and a kept figure if not the case's own.
+# The title, scenario and case of each row.
 README_ROWS = [
-    ("Seismic graph on 8 ranks of 4 cores, s", "graph", "seismic-8x4-long", ""),
-    ("The same on 2 ranks of 16 cores, s", "graph", "seismic-2x16-long", ""),
-    ("Record p99 in the first of those, us", "graph", "seismic-8x4-long", "p99"),
-    ("Record p99 under tiles, with all 16 cores busy, us", "tiles", "1x10g-16-busy", ""),
-    ("The same with two cores reserved, us", "tiles", "1x10g-16-reserved", ""),
-    ("Conjugate gradients on 8 ranks of 4 cores, s", "graph", "cg-8x4", ""),
-    ("A chain of 10,000 records, s", "graph", "record-chain", ""),
-    ("A chain of 2,000 blocks of 200 KiB, s", "graph", "block-chain-200k", ""),
-    ("Records a second from one sender (more is better)", "rate", "1k", ""),
+    ("Records a second on 24 cores with tasks of 150 us (more is better)", "fat", "150us"),
+    ("The same with tasks of 50 us", "fat", "50us"),
+    ("A seismic task graph on 8 ranks of 4 cores, s", "graph", "seismic-8x4-long"),
+    ("A record's p99 beside tiles and 16 busy cores, us", "tiles", "1x10g-16-busy"),
+    ("A chain of 10,000 records, s", "graph", "record-chain"),
 ]
 
 
 def readme_table(figures: Figures) -> str:
     rows = []
-    for title, scenario, name, kept in README_ROWS:
+    for title, scenario, name in README_ROWS:
         case = figures.cases.get((scenario, name), Case(scenario, name))
-        entries = [case.get(LANDFALL), case.get(RELEASE), case.get(PLAIN_MPI), case.best_peer()]
-        values = [e and (e.kept.get(kept) if kept else e.median) for e in entries]
-        rows.append([title, *map(number, values)])
-    return table(["", "Landfall", RELEASE_NAME, "`MPI_Testsome` loop", "Best tuned peer"], rows)
+        entries = [case.get(LANDFALL), case.get(PLAIN_MPI), case.best_peer()]
+        commit = case.measured.removeprefix("commit ").partition(",")[0]
+        rows.append([title, *(number(entry and entry.median) for entry in entries), commit])
+    return table(["", "Landfall", "`MPI_Testsome` loop", BEST_RIVAL, "Commit"], rows)

@@ -1,4 +1,4 @@
-"""The README's chart: a row for each graph, a mark for each system."""
+"""The performance page's chart: a row for each graph, a mark for each system."""
 
 from collections.abc import Callable
 from pathlib import Path
@@ -9,13 +9,12 @@ from matplotlib.ticker import NullLocator
 
 from comparison.figures import Case, Entry, Figures
 from comparison.page import natural_order
-from comparison.plan import LANDFALL, PLAIN_MPI, RELEASE, RELEASE_NAME, fits
+from comparison.plan import LANDFALL, PLAIN_MPI, fits
 
 # Legend, entry, colour and marker. The colours suit colour-blind readers.
 SERIES: list[tuple[str, Callable[[Case], Entry | None], str, str]] = [
     ("Landfall", lambda case: case.get(LANDFALL), "#0072b2", "o"),
-    (f"Landfall {RELEASE_NAME}", lambda case: case.get(RELEASE), "#56b4e9", "."),
-    ("Best tuned peer", lambda case: case.best_peer(), "#d55e00", "D"),
+    ("Best other library", lambda case: case.best_peer(), "#d55e00", "D"),
     ("MPI_Testsome loop", lambda case: case.get(PLAIN_MPI), "#777777", "x"),
 ]
 # Variants of a pattern would crowd out the graphs.
@@ -41,7 +40,7 @@ def draw(figures: Figures, path: Path) -> None:
         for row, case in enumerate(cases):
             if entry := entry_of(case):
                 floor = case.entries[LANDFALL].kept["floor"]
-                height = row + (place - 1.5) * 0.15
+                height = row + (place - 1) * 0.15
                 ends = [min(entry.runs) / floor, max(entry.runs) / floor]
                 axes.plot(ends, [height] * 2, color=colour, linewidth=1)
                 axes.plot(entry.median / floor, height, marker, color=colour, label=legend, ms=5)

@@ -52,6 +52,10 @@ SEISMIC = "seismic-*-long"
 SOLVERS = "cg-*,multigrid-*,halo-*,sweep-*"
 # A statement, its scenario and cases, and whether a case meets it.
 TARGETS: list[tuple[str, str, str, Callable[[Race], bool]]] = [
+    ("`fat`: 225,000 records a second at 150 us", "fat", "150us", lambda r: r.ours.median >= 225e3),
+    ("560,000 at 50 us", "fat", "50us", lambda r: r.ours.median >= 560e3),
+    ("200,000 with 64 neighbours", "fat", "64-peers", lambda r: r.ours.median >= 200e3),
+    ("195,000 beside tiles", "fat", "tiles", lambda r: r.ours.median >= 195e3),
     (
         "Seismic within 1.08 times the floor",
         "graph",
@@ -59,13 +63,13 @@ TARGETS: list[tuple[str, str, str, Callable[[Race], bool]]] = [
         lambda r: r.ours.median <= 1.08 * r.floor,
     ),
     (
-        "Seismic and the solvers lose half as much as on the best peer",
+        "Seismic and the solvers lose half as much as on the best other library",
         "graph",
         f"{SEISMIC},{SOLVERS}",
         lambda r: r.ours.median - r.floor <= (r.peer - r.floor) / 2,
     ),
     (
-        "Solvers and chains ahead of every sleeping peer",
+        "Solvers and chains ahead of every library that sleeps",
         "graph",
         f"{SOLVERS},*-chain*",
         lambda r: r.ours.median < r.sleeper,
@@ -77,8 +81,8 @@ TARGETS: list[tuple[str, str, str, Callable[[Race], bool]]] = [
         lambda r: r.is_prompt(300),
     ),
     ("The same with none, and 1 ms", "tiles", "*-busy", lambda r: r.is_prompt(1000)),
-    ("`rate` twice the best peer's", "rate", "*", lambda r: r.ours.median >= 2 * r.peer),
-    ("`bulk` ahead of the best peer", "bulk", "*", lambda r: r.ours.median > r.peer),
+    ("`rate` twice the best other library's", "rate", "*", lambda r: r.ours.median >= 2 * r.peer),
+    ("`bulk` ahead of the best other library", "bulk", "*", lambda r: r.ours.median > r.peer),
     ("`bulk` at 85% of plain TCP", "bulk", "*", lambda r: r.ours.median >= 0.85 * r.floor),
 ]
 
