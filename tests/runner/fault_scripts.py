@@ -1,4 +1,4 @@
-"""The fault scripts, as jobs. See docs/internals/fault-scripts.md."""
+"""The fault scripts, as jobs. See docs/internals/testing.md."""
 
 import os
 import re

@@ -1,1 +1,1 @@
-"""Scenarios of real processes under load and faults. docs/internals/scenarios.md describes them."""
+"""Scenarios of real processes under load and faults. docs/internals/testing.md describes them."""

@@ -1,0 +1,4 @@
+#!/usr/bin/env bash
+# The commands and programs of docs/guide/cluster.md do what it says.
+source "$(dirname "$0")/../harness/guide.sh"
+follow docs/guide/cluster.md

@@ -1,0 +1,4 @@
+#!/usr/bin/env bash
+# The commands and programs of docs/guide/first-program.md do what it says.
+source "$(dirname "$0")/../harness/guide.sh"
+follow docs/guide/first-program.md
