@@ -33,9 +33,9 @@ void work(const View& view, Checkpoints& checkpoints) {
   for (const RestoredBlock& block : restored.blocks)
     values[block.part] = block.bytes.as<std::uint64_t>()[0];
 
-  std::array<std::uint64_t, 1> sum{};
+  std::array<std::uint64_t, 2> sum{};  // Of the values, and of the members that have a notice.
   for (std::uint64_t step = restored.step; step < steps; ++step) {
-    if (step % 50 == 0) {
+    if (step % 50 == 0 || sum[1] > 0) {
       const Error error =
           block_on([&](auto done) { checkpoints.save(step, blocks, std::move(done)); }).error;
       if (error && error.code != ErrorCode::save_skipped)
@@ -43,7 +43,7 @@ void work(const View& view, Checkpoints& checkpoints) {
       if (error)
         std::cerr << "survivor: step " << step << " is not saved: " << error.message << '\n';
     }
-    sum = {};
+    sum = {0, view.notice() ? 1U : 0U};
     for (const auto& [part, value] : values) sum[0] += value;
     block_on_success(
         [&](auto done) { view.collectives().allreduce(sum, Reduce::sum, std::move(done)); });

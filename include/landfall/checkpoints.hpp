@@ -125,6 +125,9 @@ class LANDFALL_API Checkpoints {
   /// After a failure, a later view restores either that one or this, whole. Like `finish`, it
   /// refuses to drop a part that no member has restored.
   ///
+  /// If a member has a `View::notice`, the copies go to hosts that stay, and the job changes as
+  /// soon as the save has counted. It then fails with `revoked`, and the next view restores it.
+  ///
   /// Only the job that saved a part, on no fewer ranks, may drop it unread. `step` is any number,
   /// the same on all members. A block that has changed under its pin gives `invalid_argument`. With
   /// a folder alone, the blocks are released once this rank has written them. In memory, `released`

@@ -446,6 +446,27 @@ LANDFALL_API const landfall_commit* landfall_view_committed(const landfall_view*
 LANDFALL_API landfall_code landfall_view_commit(const landfall_view* view, landfall_commit commit,
                                                 landfall_callback callback, void* context);
 
+/// As `Notice`: the job is to change at its next checkpoint.
+typedef struct landfall_notice {
+  const landfall_rank* leaving;
+  size_t leaving_count;
+  const landfall_rank* coming;
+  size_t coming_count;
+  uint64_t deadline_ms;  ///< Since 1970, or UINT64_MAX if there is none.
+} landfall_notice;
+
+/// As `View::notice`. Null if there is none. It stays as it is, and belongs to the view.
+LANDFALL_API const landfall_notice* landfall_view_notice(const landfall_view* view);
+/// As `View::on_notice`. With `at_once`, the callback needs no worker, and must be short.
+LANDFALL_API landfall_code landfall_view_on_notice(const landfall_view* view, bool at_once,
+                                                   landfall_callback callback, void* context);
+/// As `View::commit` with a notice.
+LANDFALL_API landfall_code landfall_view_commit_with_notice(const landfall_view* view,
+                                                            landfall_commit commit,
+                                                            const landfall_notice* notice,
+                                                            landfall_callback callback,
+                                                            void* context);
+
 /// It returns only if `node` is null.
 LANDFALL_API landfall_code landfall_abort(const landfall_node* node, int code, const char* cause);
 

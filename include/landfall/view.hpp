@@ -1,10 +1,12 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "landfall/collectives.hpp"
 
@@ -23,6 +25,18 @@ inline constexpr std::uint64_t final_commit = UINT64_MAX;
 struct Commit {
   std::uint64_t number = 0;
   std::string note{};  ///< Any bytes, such as who holds which copy.
+};
+
+/// Says that the job is to change at its next checkpoint, as after `landfall drain` or `landfall
+/// add`.
+struct Notice {
+  std::vector<Rank> leaving{};  ///< Members, in rising order. Spares may take over their ranks.
+  std::vector<Rank> coming{};   ///< Vacant ranks, in rising order.
+  /// By when the first of the leavers must have gone, or the maximum.
+  std::chrono::system_clock::time_point deadline = std::chrono::system_clock::time_point::max();
+
+  explicit operator bool() const { return !leaving.empty() || !coming.empty(); }
+  bool operator==(const Notice&) const = default;
 };
 
 /// A numbered list of the processes that work together, which is the same on all of them. Copies
@@ -61,6 +75,13 @@ class LANDFALL_API View {
   /// With `AtOnce` it needs no worker, so it can set a flag that cuts long tasks short.
   void on_end(Callback callback) const;
 
+  /// What is due, as far as this process has heard. The members hear of it at slightly different
+  /// times, so let them agree on the step at which they save, as in a reduction that they make
+  /// anyway. `Checkpoints::save` does the rest. Any thread may call it, and it sends nothing.
+  [[nodiscard]] Notice notice() const;
+  /// Runs `callback` once: as soon as there is a notice, or with an error if the view ends first.
+  void on_notice(Callback callback) const;
+
   /// The last commit before this view began, if there was one.
   [[nodiscard]] const std::optional<Commit>& committed() const;
   /// Enters `commit` in the job's log, so that later views start from it. Call it once all have
@@ -75,6 +96,10 @@ class LANDFALL_API View {
   /// It need not be awaited before `next_view`: it counts in its own view, or fails. Pass a barrier
   /// before deleting the data of the previous commit.
   void commit(Commit commit, Callback callback) const;
+  /// The same, for data that would outlive a host even without the ranks in `notice.leaving`. The
+  /// keeper applies the notice right at this commit, unless that has been withdrawn or a member is
+  /// lost first. The view then ends, and those that leave get `replaced` from `next_view`.
+  void commit(Commit commit, const Notice& notice, Callback callback) const;
 
  private:
   std::shared_ptr<detail::ViewState> state_;

@@ -351,6 +351,10 @@ std::string launchers_variable(const char* name) {
   return variable ? std::string(variable->value) : "";
 }
 
+Rank count_founders(Rank size) {
+  return std::min(size, parse_number<Rank>(launchers_variable(founders_variable)).value_or(size));
+}
+
 Options read_environment(Options options, Place place) {
   read_rendezvous(options);
   if (place == Place::given) {

@@ -14,7 +14,8 @@ namespace {
 landfall_view* wrap(const View& view) {
   if (!view) return nullptr;
   const protocol::AllocationScope scope(true);
-  auto handle = std::make_unique<landfall_view>(landfall_view{view});
+  auto handle = std::make_unique<landfall_view>();
+  handle->view = view;
   for (unsigned i = 0; i < View::channel_count; ++i) handle->channels.push_back(view.channel(i));
   if (const std::optional<Commit>& commit = view.committed())
     handle->committed = {commit->number, commit->note.data(), commit->note.size()};
@@ -27,6 +28,16 @@ auto read(const landfall_view* view, Get get) {
   decltype(get(view->view)) result{};
   guarded([&] { result = get(unwrap(view)); });
   return result;
+}
+
+Commit commit_of(const landfall_commit& commit) {
+  const auto note = to_span(static_cast<const char*>(commit.note), commit.note_size);
+  return {commit.number, {note.begin(), note.end()}};
+}
+
+Callback listener_of(bool at_once, landfall_callback callback, void* context) {
+  Callback then = to_callback(required(callback, "the callback"), context);
+  return at_once ? Callback(AtOnce(std::move(then))) : std::move(then);
 }
 
 }  // namespace
@@ -71,9 +82,28 @@ landfall_code landfall_run_in_views(const landfall_node* node, landfall_view_wor
 
 landfall_code landfall_view_on_end(const landfall_view* view, bool at_once,
                                    landfall_callback callback, void* context) {
-  return guarded([&] {
-    Callback then = to_callback(required(callback, "the callback"), context);
-    unwrap(view).on_end(at_once ? Callback(AtOnce(std::move(then))) : std::move(then));
+  return guarded([&] { unwrap(view).on_end(listener_of(at_once, callback, context)); });
+}
+
+landfall_code landfall_view_on_notice(const landfall_view* view, bool at_once,
+                                      landfall_callback callback, void* context) {
+  return guarded([&] { unwrap(view).on_notice(listener_of(at_once, callback, context)); });
+}
+
+const landfall_notice* landfall_view_notice(const landfall_view* view) {
+  return read(view, [=](const View& known) -> const landfall_notice* {
+    Notice notice = known.notice();
+    if (!notice) return nullptr;
+    const std::scoped_lock lock(view->mutex);
+    if (view->notices.empty() || view->notices.back().first != notice) {
+      auto& [kept, shown] = view->notices.emplace_back(std::move(notice), landfall_notice{});
+      const bool has_deadline = kept.deadline != Notice().deadline;
+      const std::uint64_t since_1970 =
+          kept.deadline.time_since_epoch() / std::chrono::milliseconds(1);
+      shown = {kept.leaving.data(), kept.leaving.size(), kept.coming.data(), kept.coming.size(),
+               has_deadline ? since_1970 : UINT64_MAX};
+    }
+    return &view->notices.back().second;
   });
 }
 
@@ -117,9 +147,15 @@ const landfall_commit* landfall_view_committed(const landfall_view* view) {
 
 landfall_code landfall_view_commit(const landfall_view* view, landfall_commit commit,
                                    landfall_callback callback, void* context) {
+  return guarded([&] { unwrap(view).commit(commit_of(commit), to_callback(callback, context)); });
+}
+
+landfall_code landfall_view_commit_with_notice(const landfall_view* view, landfall_commit commit,
+                                               const landfall_notice* notice,
+                                               landfall_callback callback, void* context) {
   return guarded([&] {
-    const auto note = to_span(static_cast<const char*>(commit.note), commit.note_size);
-    unwrap(view).commit({commit.number, {note.begin(), note.end()}},
+    const auto leaving = to_span(required(notice, "the notice")->leaving, notice->leaving_count);
+    unwrap(view).commit(commit_of(commit), {.leaving = {leaving.begin(), leaving.end()}},
                         to_callback(callback, context));
   });
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+#include <mutex>
 #include <vector>
 
 #include "c/boundary.hpp"
@@ -10,6 +12,9 @@ struct landfall_view {  // NOLINT(readability-identifier-naming): C names it
   landfall::View view;
   std::vector<landfall::Channel> channels{};
   landfall_commit committed{};
+  mutable std::mutex mutex{};
+  /// Each that C has been given, under `mutex`.
+  mutable std::list<std::pair<landfall::Notice, landfall_notice>> notices{};
 };
 
 namespace landfall::c {

@@ -71,7 +71,7 @@ void Handover::leave() try {
   const std::scoped_lock lock(mutex_);
   if (std::exchange(is_leaving_, true)) return;
   heir_.stop_taking();
-  hand_over(copies_->images());
+  if (!OwnNode(node_).core().views.has_left_as_planned()) hand_over(copies_->images());
 } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
   // Out of memory, this process goes as if it had crashed.
 }

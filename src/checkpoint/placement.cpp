@@ -43,6 +43,30 @@ Hosts::Hosts(std::span<const Site> sites) : host_(sites.size()), partner_(sites.
   }
 }
 
+Stayers::Stayers(std::span<const Site> sites, const std::vector<bool>& is_leaving) {
+  std::vector<Site> remaining;
+  for (Seat seat = 0; seat < sites.size(); ++seat) {
+    places_.push_back(is_leaving[seat] ? UINT32_MAX : static_cast<Seat>(seats_.size()));
+    if (is_leaving[seat]) continue;
+    seats_.push_back(seat);
+    remaining.push_back(sites[seat]);
+  }
+  if (!seats_.empty() && seats_.size() < sites.size()) hosts_.emplace(remaining);
+}
+
+std::pair<Seat, Seat> Stayers::keepers_for(Seat holder, Seat partner) {
+  if (!hosts_) return {holder, partner};
+  const auto next = [this] { return static_cast<Seat>(turn_++ % seats_.size()); };
+  Seat one = places_[holder];
+  Seat other = places_[partner];
+  if (!hosts_->has(one)) std::swap(one, other);
+  if (!hosts_->has(one)) one = next();
+  if (seats_.size() == 1) other = one;
+  while (seats_.size() > 1 && !(hosts_->has(other) && hosts_->are_apart(one, other)))
+    other = next();
+  return {seats_[one], seats_[other]};
+}
+
 std::vector<Rank> deal(std::span<const Rank> members, PartId parts) {
   // Among equals the highest rank comes first, since low ranks tend to have other duties.
   const auto lighter = [](const auto& one, const auto& other) {

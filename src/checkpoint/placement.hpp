@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "landfall/checkpoints.hpp"
@@ -36,6 +38,25 @@ class Hosts {
  private:
   std::vector<Seat> host_;  ///< The first seat on each member's host.
   std::vector<Seat> partner_;
+};
+
+/// Chooses who keeps the parts while some members are about to leave.
+class Stayers {
+ public:
+  /// Both are by seat. If all members leave, none counts as leaving.
+  Stayers(std::span<const Site> sites, const std::vector<bool>& is_leaving);
+
+  /// In place of the two that would keep a part otherwise. Those of them that stay are kept, since
+  /// they may have its unchanged blocks, and the others take turns. So all members must ask for the
+  /// same parts in the same order. Both are the same if only one stays.
+  std::pair<Seat, Seat> keepers_for(Seat holder, Seat partner);
+
+ private:
+  std::vector<Seat> seats_;   ///< Of those that stay.
+  std::vector<Seat> places_;  ///< In that list, by seat.
+  /// By those places, if any leave. Racks may no longer count, if too few stay in some of them.
+  std::optional<Hosts> hosts_;
+  std::size_t turn_ = 0;
 };
 
 /// `members` is in rising order.

@@ -274,15 +274,46 @@ void Protocol::save(Save save) {
   require_restored();
   if (stage_ != Stage::open)
     fail(ErrorCode::invalid_argument, "`save` must come after `restore` and before `finish`");
+  std::optional<Notice> notice;
   Error error = error_of([&] {
     // Until it is known which of the two counts, neither may be dropped to make room for a third.
     repeat_failed_commit();
-    uses_memory() ? save_in_memory(save) : save_in_folder(save);
+    notice = uses_memory() ? save_in_memory(save) : save_in_folder(save);
   });
   // The program need not wait for the cause to pass, since its next save makes up for this one.
   if (error.code == ErrorCode::try_again || error.code == ErrorCode::no_keeper)
     error.code = ErrorCode::save_skipped;
   throw_if(error);
+  if (notice) make_way(*notice);
+}
+
+/// Any member's notice counts, whoever has yet to hear. It comes before the commit, with which all
+/// then get the plan.
+std::optional<Notice> Protocol::agree_on_notice() {
+  const Notice own = group_->view().notice();
+  if (group_->reduce(std::vector{own ? 1U : 0U}, Reduce::max).front() == 0) return std::nullopt;
+  const std::span<const Rank> members = group_->view().members();
+  std::vector<std::uint32_t> leaves;
+  for (const Rank rank : members)
+    leaves.push_back(std::ranges::binary_search(own.leaving, rank) ? 1 : 0);
+  leaves = group_->reduce(std::move(leaves), Reduce::max);
+  Notice all;
+  for (Seat seat = 0; seat < members.size(); ++seat) {
+    if (leaves[seat] != 0) all.leaving.push_back(members[seat]);
+  }
+  // Members that have heard of different plans may name all between them.
+  if (all.leaving.size() == members.size()) return std::nullopt;
+  return all;
+}
+
+/// The commit is repeated with the notice, now that the save has nothing more to do. The view ends
+/// whatever the keeper says, so that all members agree, and none begins work that would be lost.
+void Protocol::make_way(const Notice& notice) {
+  std::ignore = error_of([&] {
+    waiter_.await(
+        [&](Callback done) { group_->view().commit(last_commit_, notice, std::move(done)); });
+  });
+  fail(ErrorCode::revoked, "step {} is saved, and the job now changes as planned", last_.step);
 }
 
 Plan Protocol::agree_on_plan(Save& save) {
@@ -295,7 +326,7 @@ Plan Protocol::agree_on_plan(Save& save) {
   return plan;
 }
 
-void Protocol::save_in_folder(Save& save) {
+std::optional<Notice> Protocol::save_in_folder(Save& save) {
   const Error fault = prepare(save.blocks);
   Plan plan = agree_on_plan(save);
   group_->together([&] { throw_if(fault); });
@@ -307,11 +338,13 @@ void Protocol::save_in_folder(Save& save) {
     if (block.pinned) pins.push_back(std::move(block.pinned));
   }
   adopt(folder_->write(*group_, plan.label, std::move(plan.share), save.release));
+  std::optional<Notice> notice = agree_on_notice();
   throw_if(commit({last_.sequence, note_of(saved_note, last_)}));
   folder_->remove_previous(*group_);
+  return notice;
 }
 
-void Protocol::save_in_memory(Save& save) {
+std::optional<Notice> Protocol::save_in_memory(Save& save) {
   // The copy comes before the members meet, so that none holds its blocks for a slower one.
   Captured captured;
   KeptParts& kept = captured.parts;
@@ -341,26 +374,29 @@ void Protocol::save_in_memory(Save& save) {
     }
   });
   parts_.note_planned(*group_, plan);
-  keep_on_two_hosts(plan.label, captured);
+  std::optional<Notice> notice = agree_on_notice();
+  keep_on_two_hosts(plan.label, captured, notice ? notice->leaving : std::vector<Rank>());
   written_ = {plan.label, background_
                               ? note_of(two_levels_note, TwoLevels{plan.label, status.standing})
                               : note_of(saved_note, plan.label)};
   commit_written();
-  if (!background_) return;
+  if (!background_) return notice;
 
   // A run that has lost its folder must hear of it, so its saves wait for the folder's answer.
   const bool waits = save.to_folder || status.is_refused;
-  if (!waits && (status.is_busy || status.is_early)) return;
+  if (!waits && (status.is_busy || status.is_early || notice)) return notice;
   background_->stop();
   background_->start(*group_, plan, std::move(kept));
-  if (!waits) return;
+  if (!waits) return notice;
   const Error outcome = background_->await();
   // A member that returns may leave, which would fail the last step of the others' writers.
   if (!outcome || is_agreed(outcome.code)) group_->together([] {});
   throw_if(outcome);
+  return notice;
 }
 
-void Protocol::keep_on_two_hosts(const Label& label, const Captured& captured) try {
+void Protocol::keep_on_two_hosts(const Label& label, const Captured& captured,
+                                 std::span<const Rank> leaving) try {
   copies_->add(label, captured.parts);
   const auto check_pins = [&] { captured.check_old_pins([this] { waiter_.require_view(); }); };
   const auto pass_on = [&] {
@@ -369,7 +405,11 @@ void Protocol::keep_on_two_hosts(const Label& label, const Captured& captured) t
          "it is leaving, and those that stay have no room for its copies or are out of reach");
   };
   pairs_ = spread(*group_, *copies_,
-                  {.label = label, .last = last_, .meanwhile = check_pins, .last_step = pass_on});
+                  {.label = label,
+                   .last = last_,
+                   .leaving = leaving,
+                   .meanwhile = check_pins,
+                   .last_step = pass_on});
 } catch (const Exception& error) {
   // No member commits after this, and the next save's copy needs the room.
   if (is_agreed(error.code())) copies_->keep_only(last_);
@@ -433,6 +473,7 @@ void Protocol::conclude() {
 /// All members commit, so that each has the entry in its copy of the log before any drops the last
 /// checkpoint. A keeper that is down costs this checkpoint, and the view goes on.
 Error Protocol::commit(const Commit& commit) {
+  last_commit_ = commit;
   return group_->agree_on([&] {
     const Error error = error_of([&] {
       waiter_.await([&](Callback done) { group_->view().commit(commit, std::move(done)); });

@@ -72,9 +72,13 @@ class Protocol {
   std::vector<RestoredBlock> read(const std::vector<PartId>& parts);
   void require_empty(std::vector<PartId> dropped);
   Plan agree_on_plan(Save& save);
-  void save_in_folder(Save& save);
-  void save_in_memory(Save& save);
-  void keep_on_two_hosts(const Label& label, const Captured& captured);
+  std::optional<Notice> agree_on_notice();
+  // These return the notice that the save has made ready for, if any.
+  std::optional<Notice> save_in_folder(Save& save);
+  std::optional<Notice> save_in_memory(Save& save);
+  void keep_on_two_hosts(const Label& label, const Captured& captured,
+                         std::span<const Rank> leaving);
+  [[noreturn]] void make_way(const Notice& notice);
   void commit_written();
   void repeat_failed_commit();
   void adopt(const Label& saved);
@@ -105,6 +109,7 @@ class Protocol {
   Error restore_failure_{};  ///< Of the last `restore`.
   /// Its commit has not been seen to succeed, though it may have.
   std::optional<Written> written_;
+  Commit last_commit_{};
   Entry final_base_{};                    ///< The folder's base when the work ended.
   std::optional<Background> background_;  ///< Only with both levels.
 };

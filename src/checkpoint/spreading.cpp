@@ -98,6 +98,11 @@ Pairs spread(Group& group, Copies& copies, const Spreading& spreading) {
   const KeptParts held = copies.parts_of(label);
   const std::vector<Holders> census = take_census(group, spreading, held);
 
+  std::vector<bool> is_leaving(group.sites().size());
+  for (Seat seat = 0; seat < is_leaving.size(); ++seat)
+    is_leaving[seat] = std::ranges::binary_search(spreading.leaving, group.rank_at(seat));
+  Stayers stayers(group.sites(), is_leaving);
+
   Pairs pairs;
   std::vector<Shipment> shipments;
   std::vector<PartId> popular;
@@ -109,16 +114,19 @@ Pairs spread(Group& group, Copies& copies, const Spreading& spreading) {
            "the checkpoint of step {} is lost, with both ranks that kept part {}", label.step,
            part);
     }
-    const Seat partner = second != nobody ? second : group.hosts().partner_of(first);
-    pairs.emplace(group.rank_at(first), group.rank_at(partner));
-    const Seat new_holder = partner != second && partner != first ? partner : nobody;
-    for (const Seat to : {new_holder, asker != new_holder ? asker : nobody}) {
-      if (group.hosts().has(to) && (first == group.seat() || to == group.seat()))
+    const auto [keeper, partner] =
+        stayers.keepers_for(first, second != nobody ? second : group.hosts().partner_of(first));
+    pairs.emplace(group.rank_at(keeper), group.rank_at(partner));
+    const bool asks_only = asker != keeper && asker != partner;
+    for (const Seat to :
+         {keeper, partner != keeper ? partner : nobody, asks_only ? asker : nobody}) {
+      if (group.hosts().has(to) && to != first && to != second &&
+          (first == group.seat() || to == group.seat()))
         shipments.push_back({part, first, to, blocks});
     }
     if (asker != several) continue;
     popular.push_back(part);
-    if (new_holder != group.seat() && !held.contains(part) &&
+    if (keeper != group.seat() && partner != group.seat() && !held.contains(part) &&
         std::ranges::binary_search(spreading.wanted, part))
       to_fetch.push_back({group.rank_at(first), ImageName{label.nonce, part}.key()});
   }

@@ -14,14 +14,15 @@ struct Spreading {
   /// The checkpoint before, if any. A member is sent no block that it has of that.
   Label last{};
   std::span<const PartId> wanted{};         ///< By this member, in rising order.
+  std::span<const Rank> leaving{};          ///< The members whose copies do not count, likewise.
   std::function<void()> meanwhile = [] {};  ///< Runs while the blocks travel.
   /// Runs once this member has its parts, and before the call returns on any member.
   std::function<void()> last_step{};
 };
 
-/// All members call it. Afterwards two hosts have each part, and this member has those that it
-/// wants. Throws `bad_checkpoint` if no member has some part, or if one that is passed on is
-/// damaged.
+/// All members call it. Afterwards two hosts that stay have each part, and this member has those
+/// that it wants. Throws `bad_checkpoint` if no member has some part, or if one that is passed on
+/// is damaged.
 Pairs spread(Group& group, Copies& copies, const Spreading& spreading);
 
 }  // namespace landfall::checkpoint

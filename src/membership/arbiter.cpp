@@ -135,6 +135,7 @@ std::optional<Entry> Arbiter::decide(Clock::time_point wall, Clock::duration rep
   if (auto entry = finish_the_closed()) return entry;
   if (auto entry = commit()) return entry;
   if (auto entry = retire_the_crashed()) return entry;
+  if (auto entry = apply_the_plan()) return entry;
   is_stuck_ = false;
   if (!returned_.empty() && hears_half(now)) returned_.clear();
   const RankSet open = accused();
@@ -160,6 +161,29 @@ std::optional<Entry> Arbiter::commit() const {
     return entry;
   }
   return std::nullopt;
+}
+
+/// Ranks leave only at a commit that does without them, and only while nothing has gone wrong,
+/// since their copies may be needed after a fault. Others may come whenever the view is over
+/// anyway.
+std::optional<Entry> Arbiter::apply_the_plan() const {
+  if (job_.plan().items().empty()) return std::nullopt;
+  const std::optional<Checkpoint>& last = job_.checkpoint();
+  const auto asks_for_it = [&](const Reporter& reporter) {
+    const std::optional<wire::Commit>& commit = reporter.report.commit;
+    return commit && commit->leaving && last && last->view == job_.view().number &&
+           commit->view == last->view && commit->number == last->number &&
+           commit->note == last->note;
+  };
+  Roster members;
+  if (is_view_over()) {
+    members = job_.changes_allowed_by({});
+  } else if (const auto asker = std::ranges::find_if(reporters_, asks_for_it);
+             asker != reporters_.end()) {
+    members = job_.changes_allowed_by(asker->report.commit.value().leaving.value());
+  }
+  if (members.empty()) return std::nullopt;
+  return Plan::entry_for(std::move(members), Plan::Step::applied);
 }
 
 std::optional<Entry> Arbiter::finish_the_closed() const {
@@ -295,8 +319,12 @@ bool Arbiter::expects_a_replacement(Clock::time_point now, Clock::duration repla
   const bool is_too_small = job_.size() - vacant < min_ranks_;
   bool is_expected = false;
   for (Rank rank = 0; rank < job_.size(); ++rank) {
-    if (!job_.is_open(rank)) continue;
-    Vacancy& vacancy = vacancies_[rank];
+    if (!job_.is_open(rank)) {
+      if (!vacancies_.empty()) vacancies_.erase(rank);  // A plan may open it again.
+      continue;
+    }
+    Vacancy& vacancy =
+        vacancies_.try_emplace(rank, Vacancy{job_.changed_at(rank), now}).first->second;
     if (vacancy.change != job_.changed_at(rank)) vacancy = {job_.changed_at(rank), now};
     is_expected = is_expected || is_too_small || now - vacancy.since < replacement_time;
   }
@@ -309,6 +337,7 @@ bool Arbiter::are_all_ready(Clock::time_point now) const {
     if (!job_.is_held(rank)) continue;
     const wire::ViewReport& report = reporters_[rank].report;
     if (!is_heard(rank, now) || !report.is_ready) return false;
+    if (job_.has_dismissed(job_.roster()[rank].life)) return false;
     if (report.view != job_.view().number || report.changes != job_.changes()) return false;
     has_a_member = true;
   }

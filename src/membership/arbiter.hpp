@@ -94,6 +94,7 @@ class Arbiter {
   [[nodiscard]] Entry entry_for_job(Entry::Kind kind, std::uint64_t number) const;
 
   [[nodiscard]] std::optional<Entry> commit() const;
+  [[nodiscard]] std::optional<Entry> apply_the_plan() const;
   [[nodiscard]] std::optional<Entry> finish_the_closed() const;
   void note_return(Rank rank, Clock::time_point now);
   std::optional<Entry> retire_the_crashed();

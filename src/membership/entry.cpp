@@ -13,8 +13,13 @@ namespace {
 constexpr std::array<char, 4> magic{'L', 'F', 'L', 'G'};
 /// Earlier versions have the same layout, and no stand-ins. Version 1 left the program and the
 /// `Deaths` empty, which means unknown.
-constexpr std::uint16_t format_version = 3;
-constexpr Entry::Kind last_kind = Entry::Kind::dropped;
+constexpr std::uint16_t format_version = 4;
+constexpr Entry::Kind last_kind = Entry::Kind::plan;
+
+/// Version 4 only adds kinds.
+std::uint16_t version_for(Entry::Kind kind) {
+  return kind <= Entry::Kind::dropped ? 3 : format_version;
+}
 
 /// The members, the text and a checksum of all three follow it.
 struct Header {
@@ -65,7 +70,7 @@ Entry take_entry(std::string_view& bytes, std::string_view source) {
 
 std::string encode(const Entry& entry) {
   const Header header{magic,
-                      format_version,
+                      version_for(entry.kind),
                       entry.kind,
                       static_cast<std::uint32_t>(entry.members.size()),
                       static_cast<std::uint32_t>(entry.text.size()),

@@ -25,6 +25,8 @@ struct Entry {
     /// Stands in for `number` commits of one job, each of which the next has superseded, and takes
     /// as many indices.
     dropped,
+    /// The members take the `Plan::Step` in `number`, by the deadline in `text`.
+    plan,
   };
 
   /// The `number` of a `replace` or a `retire`: what its writer knew of the processes that it ends.

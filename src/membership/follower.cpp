@@ -114,8 +114,14 @@ const ViewStart* Follower::take_new_view() {
 
 Follower::Fate Follower::fate_of(const wire::Commit& commit) const {
   if (settled_.contradicts(commit)) return Fate::contradicted;
-  if (settled_.has_committed(commit.view, commit.number)) return Fate::entered;
   const bool is_possible = job_.view().number == commit.view && job_.is_view_whole();
+  if (settled_.has_committed(commit.view, commit.number)) {
+    const std::optional<Checkpoint>& last = job_.checkpoint();
+    const bool awaits_the_plan = commit.leaving && is_possible && ended_view_ < commit.view &&
+                                 last && last->number == commit.number &&
+                                 !job_.changes_allowed_by(*commit.leaving).empty();
+    return awaits_the_plan ? Fate::open : Fate::entered;
+  }
   return is_possible || job_.has_committed(commit.view, commit.number) ? Fate::open
                                                                        : Fate::too_late;
 }

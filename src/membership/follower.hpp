@@ -51,7 +51,10 @@ class Follower {
   [[nodiscard]] std::uint64_t taken_view() const { return taken_view_; }
   /// The newest view that the keeper has called over, or 0.
   [[nodiscard]] std::uint64_t ended_view() const { return ended_view_; }
+  /// One that is to apply the plan stays open until nothing is left to apply, or the view is over.
   [[nodiscard]] Fate fate_of(const wire::Commit& commit) const;
+  /// Whether the plan has been applied to this process, at a commit that outlives the keeper.
+  [[nodiscard]] bool must_leave() const { return settled_.has_dismissed(self_.life); }
 
  private:
   [[nodiscard]] bool has_a_new_view() const;

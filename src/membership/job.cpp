@@ -8,6 +8,7 @@ void Job::follow(const Entry& entry) {
   if (entry.is_a_stand_in()) return;
   if (entry.kind == Entry::Kind::view) return begin_view(entry.number);
   if (entry.kind == Entry::Kind::commit) return commit(entry.number, entry.text);
+  if (entry.kind == Entry::Kind::plan) return follow_plan(entry);
   for (const wire::Member& member : entry.members) {
     apply(entry.kind, member);
     if (entry.kind == Entry::Kind::finish || entry.number == Entry::unknown) continue;
@@ -21,7 +22,40 @@ void Job::follow(const Entry& entry) {
   }
 }
 
+void Job::follow_plan(const Entry& entry) {
+  for (const wire::Member& member : entry.members) {
+    const Rank rank = member.rank;
+    if (rank >= size() || member.life != roster_[rank].life ||
+        member.generation != roster_[rank].generation || member.is_vacancy() != has_finished_[rank])
+      continue;
+    plan_.follow(entry, member);
+    if (entry.number != static_cast<std::uint64_t>(Plan::Step::applied)) continue;
+    is_view_spent_ = true;
+    if (member.is_vacancy()) {
+      has_finished_[rank] = false;
+      plan_.forget(rank);
+    } else {
+      dismissed_.insert(member.life);
+    }
+  }
+}
+
+std::vector<Plan::Item> Job::notice() const {
+  if (plan_.items().empty() || is_done()) return {};
+  return plan_.due(holders().size());
+}
+
+std::vector<wire::Member> Job::changes_allowed_by(const wire::RankSet& leaving) const {
+  std::vector<wire::Member> members;
+  for (const Plan::Item& item : notice()) {
+    if (item.member.is_vacancy() || leaving.contains(item.member.rank))
+      members.push_back(item.member);
+  }
+  return members;
+}
+
 void Job::begin_view(std::uint64_t number) {
+  is_view_spent_ = false;
   view_ = {number, places(), endings_, checkpoint_, changes()};
   if (!is_done()) workers_ = view_.places;
   std::erase_if(unwitnessed_, [this](const Ousted& each) { return is_held(each.process.rank); });
@@ -42,6 +76,7 @@ void Job::apply(Entry::Kind kind, const wire::Member& member) {
     if (is_held(member.rank)) {
       changes_.push_back({.gone = present, .has_closed = true});
       changed_at_[member.rank] = changes();
+      plan_.forget(member.rank);
     }
     has_finished_[member.rank] = true;
     return;
@@ -57,6 +92,12 @@ void Job::apply(Entry::Kind kind, const wire::Member& member) {
     unwitnessed_.push_back(
         {present, view_.number, is_in_view(present) ? std::optional(view_.changes) : std::nullopt});
   }
+  if (has_dismissed(present.life)) {
+    left_.insert(member.rank);
+  } else if (!present.is_vacancy()) {
+    left_.erase(member.rank);
+  }
+  plan_.forget(member.rank);
   changes_.push_back({is_held(member.rank) ? present : wire::Member{}, next});
   present = next;
   changed_at_[member.rank] = changes();

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "membership/plan.hpp"
 #include "membership/transcript.hpp"
 #include "wire/view_report.hpp"
 
@@ -126,8 +127,8 @@ class Job {
   [[nodiscard]] bool is_in_view(const wire::Member& process) const {
     return process.rank < view_.places.size() && view_.places[process.rank].life == process.life;
   }
-  /// Whether none of its members has been retired or replaced.
-  [[nodiscard]] bool is_view_whole() const { return view_.endings == endings_; }
+  /// Whether none of its members has been retired or replaced, and no plan has been applied.
+  [[nodiscard]] bool is_view_whole() const { return view_.endings == endings_ && !is_view_spent_; }
   [[nodiscard]] const std::optional<Checkpoint>& checkpoint() const { return checkpoint_; }
   /// Whether that view has committed this number or a higher one.
   [[nodiscard]] bool has_committed(std::uint64_t view, std::uint64_t number) const;
@@ -136,7 +137,19 @@ class Job {
   /// Whether the program has said that its work is done.
   [[nodiscard]] bool is_done() const;
 
+  [[nodiscard]] const Plan& plan() const { return plan_; }
+  /// What of it the program has notice of.
+  [[nodiscard]] std::vector<Plan::Item> notice() const;
+  /// Those of it that come, and those that leave and are among these ranks.
+  [[nodiscard]] std::vector<wire::Member> changes_allowed_by(const wire::RankSet& leaving) const;
+  /// Whether the plan has been applied to that process, which may have left since.
+  [[nodiscard]] bool has_dismissed(std::uint64_t life) const { return dismissed_.contains(life); }
+  /// Whether the rank's last process to end was such a one.
+  [[nodiscard]] bool has_left_as_planned(Rank rank) const { return left_.contains(rank); }
+
  private:
+  void follow_plan(const Entry& entry);
+
   std::uint64_t stage_;
   std::string program_;
   Roster founders_;
@@ -153,6 +166,10 @@ class Job {
   std::optional<Checkpoint> checkpoint_;
   /// By view and number.
   std::map<std::pair<std::uint64_t, std::uint64_t>, std::size_t> hashes_of_notes_;
+  Plan plan_;
+  std::set<std::uint64_t> dismissed_;
+  std::set<Rank> left_;
+  bool is_view_spent_ = false;
   Transcript transcript_;
   std::uint64_t length_at_last_change_ = 1;
 };

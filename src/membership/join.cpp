@@ -97,6 +97,9 @@ class LogRegistry final : public bootstrap::Registry {
     const Job* const job = log().job_of(stage_);
     if (job == nullptr) {
       if (!log().jobs().empty()) follow(log().jobs().back(), joiner);
+      for (Rank rank = bootstrap::count_founders(options_.size);
+           must_know && log().jobs().empty() && rank < options_.size; ++rank)
+        joiner.tree.leave_out(rank);
       return std::nullopt;
     }
     if (job->size() != options_.size) {
@@ -267,6 +270,7 @@ bootstrap::Membership join(const Options& given) {
   const Options options = bootstrap::with_a_free_stage(given);
   Roster abandoned;
   if (!options.spare && !options.restarted) return join_as_rank(options, abandoned);
+  if (!bootstrap::launchers_variable(bootstrap::successor_variable).empty()) await_turn(options);
   for (Options as_rank = options;;) {
     if (options.spare) as_rank.rank = await_vacancy(options);
     as_rank.restarted = true;

@@ -81,4 +81,34 @@ void Log::close_vacancy(Rank rank) {
   });
 }
 
+void Log::plan(std::span<const Rank> ranks, Plan::Step step, Plan::Deadline deadline) {
+  using std::chrono::milliseconds;
+  refresh();
+  if (jobs().empty()) return;
+  const Job& job = jobs().back();
+  // They are chosen once, as in `end_ranks`.
+  Roster members;
+  for (const Rank rank : ranks) {
+    if (rank < job.size()) members.push_back(job.roster()[rank]);
+  }
+  const auto needs_no_entry = [&](const wire::Member& member) {
+    const wire::Member& present = job.roster()[member.rank];
+    if (present.supersedes(member) ||
+        (member.is_vacancy() ? job.is_open(member.rank) : !job.is_held(member.rank)))
+      return true;
+    const Plan::Item* const item = job.plan().find(member.rank);
+    if (item == nullptr) return step == Plan::Step::withdrawn;
+    // A successor may have taken the next step already.
+    const bool is_as_far =
+        item->step == step || (item->step == Plan::Step::due && step == Plan::Step::expected);
+    return item->step == Plan::Step::applied ||
+           (is_as_far && std::chrono::floor<milliseconds>(item->deadline) ==
+                             std::chrono::floor<milliseconds>(deadline));
+  };
+  append([&] {
+    std::erase_if(members, needs_no_entry);
+    return members.empty() ? std::nullopt : std::optional(Plan::entry_for(members, step, deadline));
+  });
+}
+
 }  // namespace landfall::membership

@@ -41,6 +41,10 @@ class Log : public History {
   void declare_dead(const Job& job, std::span<const Rank> ranks);
   /// Says that this rank of the newest job, if it is retired, will have no further process.
   void close_vacancy(Rank rank);
+  /// Takes that step for these ranks of the newest job: a held one is to leave, and a closed
+  /// vacancy to be filled. It passes over any other, and one to which the plan has been applied.
+  void plan(std::span<const Rank> ranks, Plan::Step step,
+            Plan::Deadline deadline = Plan::Deadline::max());
 
  private:
   std::shared_ptr<Storage> storage_;

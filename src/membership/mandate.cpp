@@ -301,7 +301,8 @@ bool Mandate::admit(const Entry& entry, Clock::time_point now) {
   const bool replaces = entry.kind == Entry::Kind::replace;
   Lives going;
   for (const wire::Member& member : entry.members) {
-    const bool is_about_a_holder = entry.kind != Entry::Kind::abort && member.run == job_.run() &&
+    const bool is_about_a_holder = entry.kind != Entry::Kind::abort &&
+                                   entry.kind != Entry::Kind::plan && member.run == job_.run() &&
                                    member.rank < job_.size() && job_.is_held(member.rank);
     if (!is_about_a_holder) continue;
     const wire::Member& holder = job_.roster()[member.rank];

@@ -161,7 +161,7 @@ struct Ends {
   enum class Kind : std::uint8_t {
     dead,       ///< The operator states that they are dead.
     excused,    ///< And that they got no further than the log.
-    withdrawn,  ///< They have given up their `join`, and never pledged.
+    withdrawn,  ///< They have given up their `join`, or have ended their sessions as planned.
   };
 
   Kind kind = Kind::dead;

@@ -12,6 +12,7 @@
 #include "bootstrap/secret.hpp"
 #include "membership/abort.hpp"
 #include "membership/keeper_line.hpp"
+#include "membership/log.hpp"
 #include "membership/roll_call.hpp"
 
 namespace landfall::membership {
@@ -164,6 +165,16 @@ std::optional<Rank> claim_the_dead(const Options& options, const History& log,
   return std::nullopt;
 }
 
+void say_that_it_is_up(const Options& options, std::uint64_t stage) {
+  Log log(storage_of(options));
+  log.append([&]() -> std::optional<Entry> {
+    const Job* const job = log.job_of(stage);
+    const Plan::Item* const item = job != nullptr ? job->plan().find(options.rank) : nullptr;
+    if (item == nullptr || item->step != Plan::Step::expected) return std::nullopt;
+    return Plan::entry_for({item->member}, Plan::Step::due, item->deadline);
+  });
+}
+
 }  // namespace
 
 std::string file_of_taken_rank(Rank rank) { return fmt::format("spare-for-{}", rank); }
@@ -181,6 +192,40 @@ void leave_to_spares(const Options& options, const Job& stage, Rank rank) {
 
 void exit_unneeded() {
   std::exit(EXIT_SUCCESS);  // NOLINT(concurrency-mt-unsafe): it is what the program would do
+}
+
+/// Its launcher ends it if the plan comes to nothing. Were it to exit by itself, its script would
+/// go on to the next stage beside that of the rank's holder.
+void await_turn(const Options& options) {
+  const std::uint64_t stage = bootstrap::hash_of_stage(options.stage.value_or(""));
+  History log;
+  std::optional<KeeperLine> keeper;
+  ListedRelays relays(options);
+  for (Clock::time_point heard_at = Clock::now();;) {
+    try {
+      if (!keeper) keeper.emplace(options, secret_of(options));
+      const std::string entries =
+          keeper->ask(request::Read{log.length(), /*is_spare=*/true}, relays()).entries;
+      heard_at = Clock::now();
+      for (const Entry& entry : decode(entries, "the keeper's answer")) log.apply(entry);
+      if (!entries.empty()) continue;  // There may be more.
+      refuse_if_aborted(log);
+      const Job* const job = log.job_of(stage);
+      if (job == nullptr || job != &log.jobs().back() || options.rank >= job->size()) return;
+      bootstrap::require_program_of_job(options, job->program());
+      if (job->is_open(options.rank)) return;
+      const Plan::Item* const item = job->plan().find(options.rank);
+      if (item != nullptr && item->step == Plan::Step::expected) say_that_it_is_up(options, stage);
+      keeper->sleep_until(Clock::now() + look_period, /*bell=*/-1);
+      std::ignore = keeper->take_news();
+    } catch (const KeeperRestarted&) {
+      keeper.reset();
+      log = {};
+    } catch (const KeeperUnreachable&) {
+      if (Clock::now() - heard_at > options.join_timeout) throw;
+      std::this_thread::sleep_for(look_period);
+    }
+  }
 }
 
 Rank await_vacancy(const Options& options) {

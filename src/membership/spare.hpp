@@ -15,6 +15,9 @@ struct VacancyFilled : std::exception {};
 /// In a stage that has yet to begin, it may also return one that a spare took in an earlier stage.
 /// If the job ends first, the process exits with 0. Throws `Exception`.
 Rank await_vacancy(const Options& options);
+/// For a restart that a launcher has begun ahead of the job's plan. It tells the log that it is up,
+/// and waits until its rank is open. In any stage but the newest, it returns at once.
+void await_turn(const Options& options);
 /// For a spare that has joined as `options.rank`.
 void note_taken_by_spare(const Options& options);
 bool was_taken_by_spare(const Options& options);

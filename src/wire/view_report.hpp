@@ -40,9 +40,11 @@ struct Commit {
   std::uint64_t view = 0;  ///< On which the program made it. No other view may enter it.
   std::uint64_t number = 0;
   std::string note{};
+  /// If the plan is to be applied at it: the ranks without which it outlives a host.
+  std::optional<RankSet> leaving{};
 
   bool operator==(const Commit&) const = default;
-  static auto fields(auto& m) { return std::tie(m.view, m.number, m.note); }
+  static auto fields(auto& m) { return std::tie(m.view, m.number, m.note, m.leaving); }
 };
 
 /// What a rank tells the keeper.

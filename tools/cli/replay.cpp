@@ -105,6 +105,19 @@ replay::Part load_part(const ReplayArguments& arguments, Rank rank, Rank ranks_o
   return preparation.part(rank);
 }
 
+bool may_grow(const Options& job) { return bootstrap::count_founders(job.size) < job.size; }
+
+/// In a job that may grow, the higher ranks may have none, and then only help with the others.
+replay::Part load_own_part(const ReplayArguments& arguments, const Options& job,
+                           Rank ranks_on_host) {
+  if (!may_grow(job) || job.rank == 0) return load_part(arguments, job.rank, ranks_on_host);
+  ReplayArguments quick = arguments;
+  quick.simulate = false;
+  const replay::Part first = load_part(quick, 0, ranks_on_host);
+  if (job.rank < first.totals.machine.ranks) return load_part(arguments, job.rank, ranks_on_host);
+  return {.totals = first.totals, .rank = job.rank, .knows_relays = first.knows_relays};
+}
+
 /// How many ranks share this host's cores and memory, as far as the launcher tells.
 Rank ranks_on_this_host(const Options& job) {
   if (job.interface == "lo" || job.interface == launch::Star::interface) return job.size;
@@ -112,8 +125,9 @@ Rank ranks_on_this_host(const Options& job) {
     std::vector<HostSlot> slots = job.hosts_file.empty()
                                       ? parse_hosts(job.host_list, "the host list")
                                       : read_hosts_file(job.hosts_file);
-    slots.resize(job.size);  // `join` refuses a list that is too short.
-    return std::ranges::count(slots, slots.at(job.rank).host, &HostSlot::host);
+    // `join` refuses a list that is too short. A rank that fills a vacancy is not in it.
+    slots.resize(bootstrap::count_founders(job.size));
+    return std::ranges::count(slots, slots.at(job.rank % slots.size()).host, &HostSlot::host);
   }
   for (const char* name :
        {"OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS", "SLURM_STEP_TASKS_PER_NODE"}) {
@@ -218,7 +232,7 @@ void run_part(ReplayArguments arguments, Options job) {
   }
   options.breakdown_path = arguments.breakdown;
   if (job.rank == 0 && !arguments.breakdown.empty()) require_writable(arguments.breakdown);
-  replay::Part part = load_part(arguments, job.rank, ranks_on_host);
+  replay::Part part = load_own_part(arguments, job, ranks_on_host);
 
   if (!arguments.outbox.empty()) {
     options.on_progress =
@@ -233,7 +247,7 @@ void run_part(ReplayArguments arguments, Options job) {
   if (arguments.queue == "cooperating") {
     scheduler.cooperate([&] { return messenger.make_idle_wait(); });
   }
-  if (arguments.uses_checkpoints(job.recovers)) {
+  if (arguments.uses_checkpoints(job.recovers) || may_grow(job)) {
     run_with_checkpoints(std::move(part), messenger, scheduler, options,
                          resume_options(arguments, job, ranks_on_host));
   } else {
@@ -244,12 +258,14 @@ void run_part(ReplayArguments arguments, Options job) {
 void run_as_rank(ReplayArguments arguments, const Options& job) {
   // With checkpoints, a rank can run several parts.
   const bool may_have_more_parts = arguments.uses_checkpoints(job.recovers);
-  if (arguments.ranks == 0 && arguments.is_prepared() && may_have_more_parts)
-    arguments.ranks = std::max(job.size, read_prepared(arguments, job.rank).totals.machine.ranks);
-  if (arguments.ranks == 0) arguments.ranks = job.size;
-  if (arguments.ranks < job.size || (arguments.ranks > job.size && !may_have_more_parts)) {
-    throw std::invalid_argument(
-        fmt::format("--ranks is {}, but this job has {} ranks", arguments.ranks, job.size));
+  if (!may_grow(job)) {
+    if (arguments.ranks == 0 && arguments.is_prepared() && may_have_more_parts)
+      arguments.ranks = std::max(job.size, read_prepared(arguments, job.rank).totals.machine.ranks);
+    if (arguments.ranks == 0) arguments.ranks = job.size;
+    if (arguments.ranks < job.size || (arguments.ranks > job.size && !may_have_more_parts)) {
+      throw std::invalid_argument(
+          fmt::format("--ranks is {}, but this job has {} ranks", arguments.ranks, job.size));
+    }
   }
   if (arguments.paths != launch::Paths{}) {
     throw std::invalid_argument("a rank cannot shape its job's paths: give that to `landfall run`");

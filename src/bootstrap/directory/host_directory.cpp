@@ -4,6 +4,7 @@
 #include "bootstrap/directory/directory.hpp"
 #include "bootstrap/directory/host_mark.hpp"
 #include "bootstrap/directory/resolver.hpp"
+#include "bootstrap/environment.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/moves.hpp"
 #include "bootstrap/secret.hpp"
@@ -24,7 +25,7 @@ void assign_ports(std::vector<HostSlot>& slots, NumberRange ports) {
     if (slot.port != 0) listed[slot.host].push_back(slot.port);
   }
   for (HostSlot& slot : slots) {
-    if (slot.port != 0) continue;
+    if (slot.port != 0 || slot.host.empty()) continue;
     std::uint32_t& port = next_port.emplace(slot.host, ports.first).first->second;
     while (std::ranges::count(listed[slot.host], port) > 0) ++port;
     if (port > ports.last) {
@@ -42,7 +43,7 @@ class HostDirectory final : public Directory {
     const bool has_file = !options.hosts_file.empty();
     const std::string source = has_file ? options.hosts_file : "the host list";
     slots_ = has_file ? read_hosts_file(source) : parse_hosts(options.host_list, source);
-    if (slots_.size() < options.size) {
+    if (slots_.size() < count_founders(options.size)) {
       refuse("{} has room for {} of the job's {} ranks: add lines, or slots=N to a line", source,
              slots_.size(), options.size);
     }
@@ -81,6 +82,7 @@ class HostDirectory final : public Directory {
   Listing look_up(Rank rank) override {
     follow_moves();
     const HostSlot& slot = slots_[rank];
+    if (slot.host.empty()) return {.problem = "it is vacant"};
     Listing listing = resolver_.look_up(slot.host);
     for (wire::Endpoint& endpoint : listing.endpoints) endpoint.port = slot.port;
     listing.if_displaced = listing.endpoints;

@@ -158,7 +158,8 @@ bool return_to_last_port(Joiner& joiner) {
 
 /// The roster with which the name was founded, perhaps just now. Empty if only a mark tells of it.
 std::optional<Roster> find_founders(Joiner& joiner, const Listener& listener, bool is_used) {
-  if (joiner.options.restarted && joiner.registry != nullptr) {
+  const bool has_vacancies = count_founders(joiner.options.size) < joiner.options.size;
+  if ((joiner.options.restarted || has_vacancies) && joiner.registry != nullptr) {
     if (auto founders = joiner.registry->founders(joiner, /*must_know=*/true)) return founders;
   }
   if (is_used) return std::nullopt;

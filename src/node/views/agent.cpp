@@ -56,9 +56,9 @@ void ViewAgent::ask_for_view(Function<void(NextView)> callback) {
   submit(std::move(requests));
 }
 
-void ViewAgent::commit(std::uint64_t view, Commit commit, Callback callback) {
+void ViewAgent::commit(wire::Commit commit, Callback callback) {
   Requests requests;
-  requests.commits.push_back({{view, commit.number, std::move(commit.note)}, std::move(callback)});
+  requests.commits.push_back({std::move(commit), std::move(callback)});
   submit(std::move(requests));
 }
 

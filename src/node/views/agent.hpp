@@ -9,6 +9,7 @@
 
 #include "landfall/options.hpp"
 #include "landfall/view.hpp"
+#include "node/views/notices.hpp"
 #include "os/descriptor.hpp"
 #include "os/thread.hpp"
 #include "wire/greeting.hpp"
@@ -38,14 +39,17 @@ class ViewAgent {
   /// Has a report made soon, whose answer may renew this process's lease.
   void ask_for_lease();
   void ask_for_view(Function<void(NextView)> callback);
-  void commit(std::uint64_t view, Commit commit, Callback callback);
+  void commit(wire::Commit commit, Callback callback);
   /// Fails what is pending, and all later requests, with `closed`.
   void stop();
   /// Whether a keeper has taken a report since the first request.
   [[nodiscard]] bool has_reported() const { return has_reported_; }
   /// Whether a `next_view` is pending.
   [[nodiscard]] bool awaits_view() const { return askers_ > 0; }
+  /// Whether a plan has dismissed this process, so that the job needs nothing that it holds.
+  [[nodiscard]] bool has_left_as_planned() const { return has_left_as_planned_; }
 
+  Notices notices;
   const Options job;
   const wire::Secret secret;
   const wire::Member self;
@@ -87,6 +91,7 @@ class ViewAgent {
   Core& core_;
   std::string entries_;  ///< Until the thread takes them.
   std::atomic<bool> has_reported_ = false;
+  std::atomic<bool> has_left_as_planned_ = false;
   std::atomic<unsigned> askers_ = 0;
   std::mutex mutex_;
   std::condition_variable changed_;

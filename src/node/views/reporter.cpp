@@ -91,7 +91,7 @@ void ViewAgent::Reporter::run() {
         agent_.note_pledge();
       }
       pause = std::clamp(2 * pause, first_pause, sign_of_life_period);
-      if (before != std::pair(changes_, may_regroup_)) next_look = {};
+      if (before != std::pair(changes_, may_regroup_) || owes_a_farewell_) next_look = {};
     }
     next_look = std::min(next_look, next_call);
     // Nothing says when the old view's last operations have failed, which is usually soon.
@@ -143,6 +143,7 @@ std::optional<wire::ViewReport> ViewAgent::Reporter::take_stock() {
     if (agent_.is_stopped_) return std::nullopt;
   }
   if (stock->end_cause) {
+    if (std::exchange(owes_a_farewell_, false)) say_that_it_has_left();
     fail_requests({stock->end_cause->code, stock->end_cause->text});
     return std::nullopt;
   }
@@ -253,6 +254,7 @@ void ViewAgent::Reporter::follow_log() {
     return core_.command(
         [status](Engine& engine) { engine.views().abort(static_cast<int>(status)); });
   const membership::Job& job = follower_.job();
+  pass_on_notice();
   if (!places_ || changes_ != job.changes()) {
     places_ = std::make_shared<const membership::Roster>(job.places());
     changes_ = job.changes();
@@ -263,9 +265,42 @@ void ViewAgent::Reporter::follow_log() {
     engine.views().follow_round(round);
   });
   settle_commits();
+  if (follower_.must_leave()) return begin_to_leave();
   if (requests_.askers.empty()) return;
   may_regroup_ = true;
   if (const membership::ViewStart* const view = follower_.take_new_view()) hand_over(*view);
+}
+
+void ViewAgent::Reporter::pass_on_notice() {
+  const membership::Job& job = follower_.job();
+  if (std::exchange(noticed_length_, job.transcript().length()) == job.transcript().length())
+    return;
+  Notice notice;
+  for (const auto& [member, step, deadline] : job.notice()) {
+    if (member.is_vacancy()) {
+      notice.coming.push_back(member.rank);
+    } else if (job.is_in_view(member)) {
+      notice.leaving.push_back(member.rank);
+      notice.deadline = std::min(notice.deadline, deadline);
+    }
+  }
+  std::ranges::sort(notice.leaving);
+  std::ranges::sort(notice.coming);
+  agent_.notices.set(job.view().number, std::move(notice));
+}
+
+/// It ends its sessions before the log retires it. So the keeper witnesses the departure, which
+/// then takes no majority, and no successor waits for a lease.
+void ViewAgent::Reporter::begin_to_leave() {
+  if (agent_.has_left_as_planned_.exchange(true)) return;
+  owes_a_farewell_ = true;
+  core_.command([](Engine& engine) { engine.sessions().be_replaced(/*is_planned=*/true); });
+}
+
+void ViewAgent::Reporter::say_that_it_has_left() try {
+  using membership::request::Ends;
+  call_keeper(Ends{Ends::Kind::withdrawn, {agent_.self}});
+} catch (const Exception&) {  // NOLINT(bugprone-empty-catch): it then goes as if it had crashed.
 }
 
 void ViewAgent::Reporter::settle_commits() {

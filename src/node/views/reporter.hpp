@@ -29,6 +29,9 @@ class ViewAgent::Reporter {
   bool send(const wire::ViewReport& report);
   membership::Reply call_keeper(const membership::Request& call);
   void follow_log();
+  void pass_on_notice();
+  void begin_to_leave();
+  void say_that_it_has_left();
   void settle_commits();
   void give_up_commits(const wire::ViewReport& report);
   void hand_over(const membership::ViewStart& view);
@@ -52,6 +55,8 @@ class ViewAgent::Reporter {
   /// The keeper has answered since the program asked. Until then the present view goes on.
   bool may_regroup_ = false;
   bool uses_views_ = false;
+  bool owes_a_farewell_ = false;
+  std::uint64_t noticed_length_ = 0;  ///< Of the log, when the notice was last worked out.
   bool is_view_over_ = false;
   bool wants_a_lease_ = false;
   bool has_news_ = false;        ///< From the keeper, since the last report.

@@ -34,6 +34,21 @@ const wire::Member& process_of(const detail::ViewState& view, Rank member) {
                   fmt::format("rank {} is not a member of view {}", member, view.number));
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): the callback may destroy the view
+void enter(const View& view, std::shared_ptr<detail::Core> core, wire::Commit commit,
+           Callback callback) {
+  if (commit.note.size() <= max_commit_note_bytes) {
+    // So that a drain, `close` or the exit reports a failure that nobody hears.
+    const bool holds_drains = !callback;
+    callback = detail::begin_work(view.channel(), std::move(callback), holds_drains);
+    return core->views.commit(std::move(commit), std::move(callback));
+  }
+  core->refuse(std::move(callback), {}, ErrorCode::invalid_argument,
+               fmt::format("a commit's note has {} bytes at most, not {}", max_commit_note_bytes,
+                           commit.note.size()),
+               protocol::Operation::Kind::send);
+}
+
 }  // namespace
 
 detail::ViewState::ViewState(std::shared_ptr<Core> its_core, const membership::ViewStart& start)
@@ -93,17 +108,24 @@ void View::on_end(Callback callback) const {
 const std::optional<Commit>& View::committed() const { return state_->committed; }
 
 void View::commit(Commit commit, Callback callback) const {
-  const auto core = state_->core;
-  if (commit.note.size() <= max_commit_note_bytes) {
-    // So that a drain, `close` or the exit reports a failure that nobody hears.
-    const bool holds_drains = !callback;
-    callback = detail::begin_work(channel(), std::move(callback), holds_drains);
-    return core->views.commit(state_->number, std::move(commit), std::move(callback));
-  }
-  core->refuse(std::move(callback), {}, ErrorCode::invalid_argument,
-               fmt::format("a commit's note has {} bytes at most, not {}", max_commit_note_bytes,
-                           commit.note.size()),
-               protocol::Operation::Kind::send);
+  enter(*this, state_->core, {number(), commit.number, std::move(commit.note)},
+        std::move(callback));
+}
+
+void View::commit(Commit commit, const Notice& notice, Callback callback) const {
+  wire::RankSet leaving;
+  for (const Rank rank : notice.leaving) leaving.insert(process_of(*state_, rank).rank);
+  enter(*this, state_->core, {number(), commit.number, std::move(commit.note), std::move(leaving)},
+        std::move(callback));
+}
+
+Notice View::notice() const { return state_->core->views.notices.of(state_->number); }
+
+void View::on_notice(Callback callback) const {
+  if (!callback) return;
+  const auto listener = std::make_shared<detail::Notices::Listener>(channel(), std::move(callback));
+  state_->core->views.notices.add(state_->number, listener);
+  on_end(AtOnce([listener](Completion end) { listener->tell(std::move(end.error)); }));
 }
 
 }  // namespace landfall

@@ -42,7 +42,7 @@ class Sessions final : public Connector::Client {
   /// Takes in a vacancy, or a process that has joined, and rejects the rank's earlier processes
   /// from now on. False if `member` is outdated itself.
   bool learn(const wire::Member& member);
-  void be_replaced();
+  void be_replaced(bool is_planned = false);
 
   /// Replaces the peer's connections by ones on that route. Any trouble keeps its deadline.
   void reroute(Peer& peer, const Route& route, bool is_news);

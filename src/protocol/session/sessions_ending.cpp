@@ -220,15 +220,16 @@ void Sessions::disconnect(Peer& peer) {
   tile_troubles_.forget(peer.rank());
 }
 
-void Sessions::be_replaced() {
+void Sessions::be_replaced(bool is_planned) {
   if (std::exchange(is_replaced_, true)) return;
   context_.tell_health(std::mem_fn(&Health::fall_silent));
   links_.mark_all_dirty();
   if (!is_closing()) {
     const std::string why =
-        fmt::format("this process has been replaced or retired, and is no longer rank {}",
+        fmt::format("this process has {}, and is no longer rank {}",
+                    is_planned ? "left the job as planned" : "been replaced or retired",
                     context_.self().rank());
-    context_.reporter.log(LogLevel::error, why);
+    if (!is_planned) context_.reporter.log(LogLevel::error, why);
     announce(PeerEvent::Kind::replaced, context_.self(), why);
     end_cause_ = make_cause(ErrorCode::replaced, why);
     messaging_.fail_local_operations(end_cause_);

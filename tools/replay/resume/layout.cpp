@@ -36,6 +36,24 @@ Hands pour(std::uint64_t work_us, std::vector<Load>& loads) {
   return hands;
 }
 
+/// Pours what so many of the heaviest parts have above the mean over the ranks that have no part.
+void relieve(std::vector<Hands>& hands, std::span<const std::uint64_t> work_us,
+             std::vector<Load> loads, std::size_t most_parts) {
+  std::uint64_t sum = 0;
+  for (const Load& load : loads) sum += load.work_us;
+  const std::uint64_t mean = sum / loads.size() + 1;
+  std::vector<Load> helpers;
+  std::ranges::copy_if(loads, std::back_inserter(helpers),
+                       [&](const Load& load) { return load.rank >= hands.size(); });
+  std::ranges::sort(loads, std::greater());
+  for (const auto& [load, part] : loads) {
+    if (part >= hands.size() || work_us[part] <= mean || most_parts == 0) continue;
+    --most_parts;
+    hands[part].front().weight = mean;
+    std::ranges::copy(pour(work_us[part] - mean, helpers), std::back_inserter(hands[part]));
+  }
+}
+
 /// Each task goes to the hand that is furthest behind, so all have their share at all times. It
 /// stays with its largest input, though, unless that hand is ahead by more than a transfer takes.
 std::vector<Rank> deal_tasks(const Part& part, const Hands& hands) {
@@ -73,7 +91,8 @@ std::uint64_t work_of(const Part& part) {
                                std::plus<>(), cost_us);
 }
 
-std::vector<Hands> deal_hands(std::span<const Rank> owners, std::vector<std::uint64_t> work_us) {
+std::vector<Hands> deal_hands(std::span<const Rank> owners, std::vector<std::uint64_t> work_us,
+                              std::span<const Rank> helpers) {
   std::vector<Hands> hands;
   std::vector<Rank> orphans;
   std::vector<Load> loads;
@@ -87,12 +106,16 @@ std::vector<Hands> deal_hands(std::span<const Rank> owners, std::vector<std::uin
       members_work_us += work_us[part];
     }
   }
+  const std::size_t with_a_part = std::max<std::size_t>(loads.size(), 1);
+  for (const Rank helper : helpers) loads.push_back({0, helper});
   // With as many orphans as members, whole parts even out well enough.
   if (orphans.size() >= loads.size() || orphans.size() > most_spread_parts) return hands;
   for (const Rank part : orphans) {
-    if (work_us[part] == 0) work_us[part] = members_work_us / loads.size();
+    if (work_us[part] == 0) work_us[part] = members_work_us / with_a_part + 1;
     hands[part] = pour(work_us[part], loads);
   }
+  if (!helpers.empty())
+    relieve(hands, work_us, std::move(loads), most_spread_parts - orphans.size());
   return hands;
 }
 

@@ -25,7 +25,7 @@ class Merger {
       const Part& part = *parts_.emplace_back(&layout.part(name));
       new_index_.emplace_back(part.blocks.size(), not_added);
     }
-    const Part& first = *parts_.front();
+    const Part& first = parts_.empty() ? layout.part(0) : *parts_.front();
     rest_.part = {.totals = first.totals, .rank = rank, .knows_relays = first.knows_relays};
   }
 

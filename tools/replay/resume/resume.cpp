@@ -15,13 +15,16 @@ namespace {
 
 /// A checkpoint waits for the next cut after it is due, and each cut costs a vote.
 constexpr double cuts_per_interval = 8;
+/// So does a host that is to be given back, and a cloud's notice is short.
+constexpr double most_seconds_to_a_cut = 3;
 
 /// Tasks take at least as long as the bound says, so cuts are at least that far apart in time.
 Position spacing_for(const Totals& totals, std::chrono::duration<double> interval) {
   constexpr double most_cuts = 1 << 17;
   constexpr double least_cuts = 64;  // The bound may be far too low, as when bytes cost nothing.
-  const double cuts = std::clamp(
-      totals.lower_bound_seconds() / interval.count() * cuts_per_interval, least_cuts, most_cuts);
+  const double between_cuts = std::min(interval.count() / cuts_per_interval, most_seconds_to_a_cut);
+  const double cuts =
+      std::clamp(totals.lower_bound_seconds() / between_cuts, least_cuts, most_cuts);
   return static_cast<Position>(static_cast<double>(totals.tasks) / cuts) + 1;
 }
 
@@ -168,14 +171,16 @@ class Resumer {
     const std::vector<Rank> owners = deal_parts(turn_->view, own_.totals.machine.ranks);
     // Ranks remember these, since a lost rank can no longer say how much work it had.
     work_us_.resize(owners.size());
-    work_us_[own_.rank] = work_of(own_);
+    if (own_.rank < owners.size()) work_us_[own_.rank] = work_of(own_);
     block_on_success([&](Callback done) {
       turn_->view.collectives().allreduce(work_us_, Reduce::max, std::move(done));
     });
     std::erase_if(parts_, [&](const auto& entry) {
       return entry.first != own_.rank && owners[entry.first] == entry.first;
     });
-    return deal_hands(owners, work_us_);
+    const std::span<const Rank> members = turn_->view.members();
+    return deal_hands(owners, work_us_,
+                      {std::ranges::lower_bound(members, owners.size()), members.end()});
   }
 
   /// Also sets the turn's remainder. Empty if the work is finished.

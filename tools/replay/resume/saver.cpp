@@ -12,7 +12,8 @@ void Saver::run(const Remainder& rest, const Images& images, std::uint64_t diges
        runner.with_cuts(std::mem_fn(&Cuts::any_left));) {
     attempt_.wait_until([&] { return runner.with_cuts(std::mem_fn(&Cuts::has_reached_next)); });
     const Cuts::Offer offer = runner.with_cuts(std::mem_fn(&Cuts::offer));
-    votes_ = {offer.furthest, offer.can_save, Clock::now() - last_save < interval};
+    votes_ = {offer.furthest, offer.can_save,
+              Clock::now() - last_save < interval && !view_.notice()};
     view_.collectives().allreduce(votes_, Reduce::min, expect(error_));
     await();
 

@@ -14,7 +14,8 @@ namespace landfall::replay {
 /// Takes the checkpoints of one attempt, from the thread that waits for it. Workers go on
 /// meanwhile.
 ///
-/// At each cut the ranks vote, and they save the furthest that all have reached if one is due.
+/// At each cut the ranks vote, and they save the furthest that all have reached if one is due, or
+/// if the job has a notice.
 class Saver {
  public:
   Saver(Checkpoints& checkpoints, View view, Attempt& attempt, Scheduler& scheduler)

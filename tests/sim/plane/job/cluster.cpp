@@ -6,6 +6,8 @@
 #include <csignal>
 #include <fstream>
 
+#include "bootstrap/environment.hpp"
+#include "membership/log.hpp"
 #include "tests/sim/plane/host/socket.hpp"
 #include "tests/sim/plane/job/commands.hpp"
 
@@ -94,6 +96,25 @@ Life& Cluster::start_spare() {
   Options options = options_;
   options.spare = true;
   return start_program(spare_host(), "spare", options);
+}
+
+Life& Cluster::start_successor(Rank rank, Host& host) {
+  Life& life = start_rank(rank, host, /*is_restarted=*/true);
+  life.process.environment.emplace(bootstrap::successor_variable, "1");
+  return life;
+}
+
+Process& Cluster::start_planning(std::vector<Rank> ranks, membership::Plan::Step step,
+                                 unsigned wave) {
+  world().trace("the plan takes step {} for {}", static_cast<int>(step), ranks);
+  Process& process =
+      add_process(*std::ranges::find(network.hosts(), true, &Host::is_up), "planner");
+  start(process, [this, ranks = std::move(ranks), step, wave] {
+    membership::Log(membership::storage_of(options_))
+        .plan(ranks, step, membership::Plan::Deadline(std::chrono::hours(wave)));
+    return 0;
+  });
+  return *commands_.emplace_back(&process);
 }
 
 Process& Cluster::start_command(Host& host, const std::string& command,

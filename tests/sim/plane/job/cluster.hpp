@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "membership/plan.hpp"
 #include "tests/sim/plane/host/network.hpp"
 #include "tests/sim/plane/job/program.hpp"
 
@@ -31,6 +32,10 @@ class Cluster {
 
   Life& start_rank(Rank rank, Host& host, bool is_restarted);
   Life& start_spare();
+  /// As a launcher starts one ahead of a plan.
+  Life& start_successor(Rank rank, Host& host);
+  /// Starts a process that takes that step of the plan for these ranks, as a launcher would.
+  Process& start_planning(std::vector<Rank> ranks, membership::Plan::Step step, unsigned wave);
   Process& start_keeper(Host& host);
   /// Starts `landfall retire`, on a host that is up.
   Process& start_retiring(const std::set<Rank>& ranks, const std::string& options = {});

@@ -308,7 +308,9 @@ std::span<const Episode> episodes() {
       Episode{"keepers_host", lose_the_keepers_host},
       Episode{"replaced_hosts", replace_silent_hosts},
       Episode{"second_process", start_a_rank_twice},
-      Episode{"storm", storm},
+      Episode{"storm", storm, /*may_need_an_operator=*/true},
+      Episode{"drain", drain},
+      Episode{"drain_in_a_storm", drain_in_a_storm, /*may_need_an_operator=*/true},
   };
   return all;
 }

@@ -12,6 +12,7 @@ namespace landfall::sim::plane {
 struct Episode {
   std::string_view name;
   void (*play)(Cluster&);
+  bool may_need_an_operator = false;
 };
 
 std::span<const Episode> episodes();
@@ -24,5 +25,9 @@ Hosts some_hosts(Cluster& cluster);
 
 /// Faults that overlap, with no rule about time.
 void storm(Cluster& cluster);
+
+/// Ranks leave as planned, in waves that may overlap, and with or without successors.
+void drain(Cluster& cluster);
+void drain_in_a_storm(Cluster& cluster);
 
 }  // namespace landfall::sim::plane

@@ -55,6 +55,8 @@ class Program {
         continue;
       }
       world().trace("{} gets no view: {}", life_.process.name, next.error.message);
+      if (next.error.message.find("as planned") != std::string::npos)
+        witness_.note_departure(life_);
       if (next.error.code != ErrorCode::no_keeper) return 1;
       world().sleep_for(plan_.step_time);
     }
@@ -86,8 +88,12 @@ class Program {
 
   bool commit(const View& view, std::uint64_t number) {
     const Time posted_at = world().now();
+    const Notice notice = plan_.heeds_notices ? view.notice() : Notice();
+    witness_.note_consent(view, number, notice);
     const Completion done = block_on([&](auto then) {
-      view.commit({number, Witness::note_for(view.number())}, std::move(then));
+      Commit commit{number, Witness::note_for(view.number())};
+      notice ? view.commit(std::move(commit), notice, std::move(then))
+             : view.commit(std::move(commit), std::move(then));
     });
     witness_.note_wait(life_, Witness::Wait::commit, posted_at);
     witness_.note_commit(life_, number, done.error);

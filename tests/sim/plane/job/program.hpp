@@ -9,6 +9,7 @@ namespace landfall::sim::plane {
 struct Plan {
   Duration step_time = 300ms;
   bool do_all_commit = false;  ///< Otherwise the lowest member does.
+  bool heeds_notices = false;
   std::uint64_t last_step = UINT64_MAX;
 };
 

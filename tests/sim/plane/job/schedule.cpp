@@ -168,12 +168,12 @@ bool play_schedule(Cluster& cluster, const std::optional<Episode>& only) {
   choose_physics(cluster);
   found(cluster);
   const auto all = episodes();
+  const Episode stormy = *std::ranges::find(all, &storm, &Episode::play);
   for (std::uint64_t left = random().between(1, 3); left > 0; --left) {
-    const Episode episode =
-        only.value_or(random().one_in(4) ? all.back() : random().pick_from(all));
+    const Episode episode = only.value_or(random().one_in(4) ? stormy : random().pick_from(all));
     world().trace("== {}", episode.name);
     episode.play(cluster);
-    if (!recover(cluster, /*may_need_an_operator=*/episode.play == storm)) return false;
+    if (!recover(cluster, episode.may_need_an_operator)) return false;
     if (!random().one_in(4)) refill(cluster);
   }
   finish(cluster);

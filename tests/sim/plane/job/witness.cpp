@@ -62,6 +62,7 @@ void Witness::note_view(Life& life, const View& view) {
     if (other != number) check_succession(std::min(other, number), std::max(other, number));
   }
   check_majority(number);
+  for (const Life& other : lives) check_departure(other);
   for (const Place& place : confirmed_) check_commit(place, true, number);
   for (const Place& place : refused_) check_commit(place, false, number);
 }
@@ -89,7 +90,8 @@ void Witness::check_majority(std::uint64_t number) const {
   if (before == views_.end()) return;
   const SeenView& view = views_.at(number);
   const auto ousted = std::ranges::count_if(lives, [&](const Life& life) {
-    return life.is_running() && life.joined_at != never &&
+    // One that leaves as planned ends its sessions first, and may be slow to exit.
+    return life.is_running() && life.joined_at != never && life.consents.empty() &&
            is_member(before->second, *life.rank, life.generation) &&
            !is_member(view, *life.rank, life.generation);
   });
@@ -109,6 +111,31 @@ void Witness::note_commit(const Life& life, std::uint64_t number, const Error& e
   }
   (error ? refused_ : confirmed_).push_back(place);
   for (const auto& [view, unused] : views_) check_commit(place, !error, view);
+}
+
+void Witness::note_consent(const View& view, std::uint64_t number, const Notice& notice) {
+  for (Life& life : lives) {
+    if (life.joined_at != never && std::ranges::count(notice.leaving, *life.rank) > 0 &&
+        view.generation_of(*life.rank) == life.generation)
+      life.consents.emplace(view.number(), number);
+  }
+}
+
+void Witness::note_departure(Life& life) {
+  life.has_left_as_planned = true;
+  require(!life.consents.empty(), "leaves_at_a_commit", "{} left, though every commit needed it",
+          life.process.name);
+  check_departure(life);
+}
+
+/// The next view begins from the very commit that was made to do without it.
+void Witness::check_departure(const Life& life) const {
+  const auto next = views_.upper_bound(life.view);
+  if (!life.has_left_as_planned || next == views_.end()) return;
+  const Place start = place_of(next->second.committed);
+  require(life.consents.contains(start), "leaves_at_a_commit",
+          "{} left, but view {} begins from {}, which needs it", life.process.name, next->first,
+          start);
 }
 
 void Witness::check_commit(Place place, bool has_succeeded, std::uint64_t view) const {

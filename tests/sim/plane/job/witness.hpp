@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "landfall/view.hpp"
 #include "tests/sim/plane/host/scheduler.hpp"
 
@@ -17,6 +19,9 @@ struct Life {
   Time last_sent_at{};  ///< Of the newest message that it has taken from another process.
   /// Somebody has asked to replace or retire it, so the log may have ended it without its knowing.
   bool is_unwanted = false;
+  /// The commits, by view and number, that were made to do without it.
+  std::set<std::pair<std::uint64_t, std::uint64_t>> consents{};
+  bool has_left_as_planned = false;
 
   [[nodiscard]] bool is_running() const { return !process.status; }
 };
@@ -52,6 +57,9 @@ class Witness {
   void note_join(Life& life, Rank rank, std::uint32_t generation);
   void note_view(Life& life, const View& view);
   void note_commit(const Life& life, std::uint64_t number, const Error& error);
+  /// Before a commit that is made with that notice.
+  void note_consent(const View& view, std::uint64_t number, const Notice& notice);
+  void note_departure(Life& life);
   void note_message(Life& life, const Stamp& stamp);
   /// Of one that has just completed.
   void note_wait(const Life& life, Wait wait, Time posted_at) const;
@@ -77,6 +85,7 @@ class Witness {
   static Place place_of(const std::optional<Commit>& commit);
   void check_succession(std::uint64_t earlier, std::uint64_t later) const;
   void check_majority(std::uint64_t number) const;
+  void check_departure(const Life& life) const;
   void check_commit(Place place, bool has_succeeded, std::uint64_t view) const;
 
   Condemn condemn_;
