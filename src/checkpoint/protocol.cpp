@@ -383,7 +383,10 @@ std::optional<Notice> Protocol::save_in_memory(Save& save) {
   if (!background_) return notice;
 
   // A run that has lost its folder must hear of it, so its saves wait for the folder's answer.
-  const bool waits = save.to_folder || status.is_refused;
+  // So does one that half of the members leave, since the rest may be about to follow.
+  const bool may_be_last = notice && !notice->leaving.empty() &&
+                           notice->leaving.size() >= group_->view().members().size() / 2;
+  const bool waits = save.to_folder || status.is_refused || may_be_last;
   if (!waits && (status.is_busy || status.is_early || notice)) return notice;
   background_->stop();
   background_->start(*group_, plan, std::move(kept));
@@ -391,7 +394,7 @@ std::optional<Notice> Protocol::save_in_memory(Save& save) {
   const Error outcome = background_->await();
   // A member that returns may leave, which would fail the last step of the others' writers.
   if (!outcome || is_agreed(outcome.code)) group_->together([] {});
-  throw_if(outcome);
+  if (save.to_folder || status.is_refused || !is_agreed(outcome.code)) throw_if(outcome);
   return notice;
 }
 

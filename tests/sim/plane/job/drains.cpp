@@ -16,9 +16,9 @@ Scheduler& world() { return Scheduler::instance(); }
 Random& random() { return world().choices; }
 
 struct Drain {
-  Lives leavers;
-  Lives stayers;
-  Lives successors;
+  Lives leavers{};
+  Lives stayers{};
+  Lives successors{};
   unsigned waves = 0;
 };
 
@@ -48,7 +48,8 @@ Drain begin_drain(Cluster& cluster) {
     world().sleep_for(random().spread(100us, 1s));
     const bool has_spares = !random().one_in(4);
     take_step(cluster, wave, has_spares ? Step::expected : Step::due, ++drain.waves);
-    for (const Rank rank : has_spares ? wave : std::vector<Rank>())
+    if (!has_spares) continue;
+    for (const Rank rank : wave)
       drain.successors.push_back(&cluster.start_successor(rank, cluster.spare_host()));
   }
   return drain;
