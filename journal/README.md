@@ -116,6 +116,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [The checks of 0.4](checks-of-0.4.md)
 - [The promises, checked on 0.4](promises-checked-on-0.4.md)
 - [Old programs, old files and bad input, before 0.4](compatibility-of-0.4.md)
+- [Halving the manual](the-manual.md)
 
 ## Measuring
 
