@@ -38,6 +38,7 @@ Desk::Seat* Desk::seat_for(const wire::Run& run, Origin origin) {
   if (settings_.is_launchers) origin = Origin::launcher;
   Seat seat{{*job, identity_, origin, settings_.is_own},
             Arbiter(*job, settings_.min_ranks, settings_.may_finish)};
+  seat.mandate.note_leases_until(settings_.succeeded_at);
   return &seats_.try_emplace(run, std::move(seat)).first->second;
 }
 

@@ -19,6 +19,7 @@ struct DeskSettings {
   Rank min_ranks = 0;
   OwnHost is_own = [](const wire::HostAddress&) { return false; };
   MayFinish may_finish{};
+  Clock::time_point succeeded_at{};  ///< Until then, a keeper before it may have given leases.
 };
 
 /// All that a keeper does with the requests that it gets, without the sockets and the clock.

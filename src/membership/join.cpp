@@ -279,7 +279,7 @@ bootstrap::Membership join(const Options& given) {
     } catch (const VacancyFilled&) {  // NOLINT(bugprone-empty-catch): it waits for the next.
     } catch (const KeeperRestarted& restart) {
       // It starts afresh, and with that keeper, since the earlier one may still run.
-      if (!uses_folder(options) && restart.at.port != 0)
+      if (!uses_folder(options) && !is_keepers_file(options.keeper) && restart.at.port != 0)
         as_rank.keeper = with_first(to_string(restart.at), options.keeper);
     }
   }

@@ -38,10 +38,10 @@ Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSet
       is_launchers_(settings.is_launchers),
       retires_the_crashed_(settings.looks_for_crashes),
       folder_(std::dynamic_pointer_cast<KeptFolder>(storage)),
-      desk_(std::move(storage), bootstrap::random_value<std::uint64_t>() | 1,
+      desk_(std::move(storage), settings.identity,
             {settings.replacement_time, settings.is_launchers, settings.min_ranks,
              std::bind_front(&bootstrap::Interfaces::owns, bootstrap::Interfaces()),
-             settings.may_finish}) {
+             settings.may_finish, settings.is_successor ? Clock::now() : Clock::time_point{}}) {
   std::uint16_t port = settings.port;
   const bootstrap::Interfaces interfaces;
   const bool is_named = !launch_.interface.empty();

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "bootstrap/secret.hpp"
 #include "membership/announcer.hpp"
 #include "membership/desk.hpp"
 #include "membership/kept_folder.hpp"
@@ -21,13 +22,16 @@ struct KeeperSettings {
   Clock::duration replacement_time{};
   /// For a job whose ranks' parent enters nothing in the log.
   bool looks_for_crashes = false;
-  /// It starts before the job and is never replaced, since the job ends with its launcher. So it
-  /// needs no rank's word that its log is the right one.
+  /// Its storage has the job's one log from the start, and lets no other keeper write. So it needs
+  /// no rank's word for that.
   bool is_launchers = false;
   /// No view begins with fewer ranks while a retired one may yet be replaced.
   Rank min_ranks = 0;
   /// A final commit waits until this says yes. Empty: it need not wait.
   MayFinish may_finish{};
+  /// Keepers that go on with one such storage have the same, so ranks see only a new address.
+  std::uint64_t identity = bootstrap::random_value<std::uint64_t>() | 1;
+  bool is_successor = false;  ///< One of those has come before it.
 };
 
 /// Looks after the log of one launch. It serves the log to the ranks, decides their views, and

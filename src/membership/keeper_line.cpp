@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <fstream>
 #include <thread>
 
 #include "bootstrap/background.hpp"
@@ -43,9 +44,17 @@ int milliseconds_until(Clock::time_point time) {
       problem, job_dir.empty() ? "that LANDFALL_KEEPER names it, " : ""));
 }
 
+/// Empty while a cleaner has the file.
+std::string named_in(const std::string& file) {
+  std::string addresses;
+  std::getline(std::ifstream(file), addresses);
+  return addresses;
+}
+
 }  // namespace
 
 std::vector<HostSlot> parse_keeper_places(std::string text) {
+  if (is_keepers_file(text) && (text = named_in(text)).empty()) return {};
   if (text.ends_with(or_no_keeper)) text.resize(text.size() - or_no_keeper.size());
   std::ranges::replace(text, ',', '\n');
   std::vector<HostSlot> places = parse_hosts(text, "LANDFALL_KEEPER");
@@ -72,6 +81,7 @@ wire::Secret secret_of(const Options& options) {
 KeeperLine::KeeperLine(const Options& options, const wire::Secret& secret,
                        std::function<bool()> is_unwanted)
     : addresses_(options.keeper),
+      file_(is_keepers_file(options.keeper) ? options.keeper : ""),
       job_dir_(uses_folder(options) ? options.job_dir : ""),
       is_unwanted_(std::move(is_unwanted)),
       rpc_(secret),
@@ -99,6 +109,11 @@ void KeeperLine::read_folder() {
   throw KeeperUnreachable(fmt::format(
       "the job has no keeper: start it with `landfall run`, or run `landfall keeper {}` beside it",
       job_dir_));
+}
+
+bool KeeperLine::has_moved() {
+  const std::string named = file_.empty() ? "" : named_in(file_);
+  return !named.empty() && std::exchange(addresses_, named) != named;
 }
 
 bootstrap::Endpoints KeeperLine::resolve() {
@@ -214,10 +229,13 @@ std::optional<Reply> KeeperLine::send_anew(const Request& request,
                                            const bootstrap::Endpoints& endpoints,
                                            const Relays& relays, Clock::duration timeout) {
   std::optional<Reply> late;
-  const bootstrap::Outcome call =
-      dial(endpoints, relays, timeout, [&] { return (late = await_answer({})).has_value(); });
+  bool is_outdated = false;
+  const bootstrap::Outcome call = dial(endpoints, relays, timeout, [&] {
+    return (late = await_answer({})).has_value() || (is_outdated = has_moved());
+  });
   if (late) return late;
   line_.reset();
+  if (is_outdated) throw_unreachable("another is taking over", job_dir_);
   is_direct_ = std::ranges::count(endpoints, call.remote) > 0;
   const auto welcome = wire::unpack<Welcome>(call.message.report);
   if (!call.is(wire::Verdict::accepted) || !call.socket || !welcome) {
@@ -243,6 +261,7 @@ Reply KeeperLine::send(const Request& request, const Relays& relays) {
   take_news();
   const Clock::time_point began = Clock::now();
   std::optional<bootstrap::Endpoints> endpoints;
+  if (has_moved()) line_.reset();
   if (must_look_) endpoints = resolve();
   if (endpoints && endpoints->front() != answered_at_) line_.reset();
   std::optional<Reply> reply;

@@ -29,6 +29,9 @@ wire::Secret secret_of(const Options& options);
 /// In a job folder, the keeper's addresses.
 inline constexpr const char* keeper_file = "keeper";
 
+/// In a job whose keeper moves, LANDFALL_KEEPER is the path of a file in which the rank's agent
+/// names the present one.
+inline bool is_keepers_file(std::string_view keeper) { return keeper.starts_with('/'); }
 /// Those of LANDFALL_KEEPER. Throws if it is malformed.
 std::vector<HostSlot> parse_keeper_places(std::string text);
 
@@ -103,9 +106,12 @@ class KeeperLine {
   std::vector<std::pair<std::uint64_t, std::uint64_t>> inquire(const bootstrap::Endpoints& others,
                                                                const Relays& relays);
   void read_folder();
+  /// Whether the agent names another keeper than at the last look.
+  bool has_moved();
   bootstrap::Endpoints resolve();
 
   std::string addresses_;
+  std::string file_;     ///< See `is_keepers_file`.
   std::string job_dir_;  ///< If it is set, the folder has the addresses.
   std::future<std::optional<std::string>> folders_answer_;
   std::function<bool()> is_unwanted_;

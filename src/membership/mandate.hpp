@@ -45,6 +45,7 @@ class Mandate {
   bool take(const wire::Member& sender, std::uint64_t length, const wire::ViewReport& report,
             Clock::time_point now);
   void note_lost_entries() { has_had_a_keeper_ = true; }
+  void note_leases_until(Clock::time_point time) { sure_since_ = time; }
   /// The process has crashed or closed, and this keeper was the last to which it reported.
   void note_end(const wire::Member& process);
   /// On the operator's word. The process `is_excused` if it also relied on nothing that the log

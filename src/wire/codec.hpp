@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -12,7 +13,7 @@
 #include "wire/layout.hpp"
 
 // Writes and reads typed messages. A struct is its `fields` in order, and a `Packed` value is its
-// bytes. Strings and lists begin with 4 bytes of length, an optional with 1 byte that says whether
+// bytes. Strings, lists and maps begin with 4 bytes of length, an optional with 1 byte that says whether
 // it is set, and a variant with 1 byte for its index.
 namespace landfall::wire {
 
@@ -32,9 +33,22 @@ class Encoder {
     }
   }
   void put(const std::string& text) { put_all(std::span(text)); }
-  template <Packed T>
+  template <typename T>
   void put(const std::vector<T>& items) {
-    put_all(std::span(items));
+    if constexpr (Packed<T>) {
+      put_all(std::span(items));
+    } else {
+      put(static_cast<std::uint32_t>(items.size()));
+      for (const T& item : items) put(item);
+    }
+  }
+  template <typename Key, typename Value>
+  void put(const std::map<Key, Value>& items) {
+    put(static_cast<std::uint32_t>(items.size()));
+    for (const auto& [key, value] : items) {
+      put(key);
+      put(value);
+    }
   }
   template <typename T>
   void put(const std::optional<T>& value) {
@@ -77,9 +91,22 @@ class Decoder {
     return is_there;
   }
   bool take(std::string& text) { return take_all(text); }
-  template <Packed T>
+  template <typename T>
   bool take(std::vector<T>& items) {
-    return take_all(items);
+    if constexpr (Packed<T>) {
+      return take_all(items);
+    } else {
+      items.clear();
+      return take_each([&] { return take(items.emplace_back()); });
+    }
+  }
+  template <typename Key, typename Value>
+  bool take(std::map<Key, Value>& items) {
+    items.clear();
+    return take_each([&] {
+      Key key{};
+      return take(key) && take(items[key]);
+    });
   }
   template <typename T>
   bool take(std::optional<T>& value) {
@@ -99,6 +126,12 @@ class Decoder {
     if (rest.size() < space.size()) return false;
     rest.remove_prefix(rest.copy(reinterpret_cast<char*>(space.data()), space.size()));
     return true;
+  }
+  bool take_each(auto take_one) {
+    std::uint32_t count = 0;
+    if (!take(count) || count > rest.size()) return false;
+    while (count > 0 && take_one()) --count;
+    return count == 0;
   }
   bool take_all(auto& items) {
     std::uint32_t count = 0;

@@ -8,6 +8,7 @@
 #include "launch/agent.hpp"
 #include "launch/detached.hpp"
 #include "launch/job_id.hpp"
+#include "launch/lasting_job.hpp"
 #include "launch/link_rate.hpp"
 #include "launch/local_job.hpp"
 #include "launch/path_options.hpp"
@@ -74,7 +75,7 @@ launch::Reach reach_of(const RunArguments& arguments) {
   // Another command may do something for each rank, such as making its container.
   const bool is_ssh = std::filesystem::path(remote_start.front()).filename() == "ssh";
   return {remote_start, arguments.agents.value_or(arguments.fan_out || is_ssh), arguments.fan_out,
-          !arguments.detached_in.empty()};
+          arguments.detached_in};
 }
 
 int run(const RunArguments& given) {
@@ -88,7 +89,8 @@ int run(const RunArguments& given) {
     return launch::start_detached({{words.begin() + 2, words.end()},
                                    arguments.job_dir,
                                    arguments.hosts_file,
-                                   reach_of(arguments).remote_start});
+                                   reach_of(arguments).remote_start,
+                                   spec_of(arguments).recovery.is_on()});
   }
   const launch::RemoteJobSpec spec = spec_of(arguments);
   if (arguments.hosts_file) return launch::run_remote_job(spec, reach_of(arguments));
@@ -106,6 +108,7 @@ int run(const RunArguments& given) {
 }
 
 int be_an_agent(const RunArguments& arguments) {
+  if (arguments.link_format == launch::link_of_supervisor) return launch::serve_as_supervisor();
   if (!arguments.link_format.empty()) {
     if (arguments.link_format != launch::link_format)
       throw std::runtime_error("this host has another release of Landfall than the launcher");

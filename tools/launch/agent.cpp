@@ -15,10 +15,12 @@
 #include "bootstrap/rpc/rpc_loop.hpp"
 #include "bootstrap/secret.hpp"
 #include "launch/detached.hpp"
+#include "launch/folder_copies.hpp"
 #include "launch/host_ranks.hpp"
 #include "launch/remote_start.hpp"
 #include "launch/signal_queue.hpp"
 #include "launch/signal_witness.hpp"
+#include "launch/succession.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -27,6 +29,10 @@ using namespace std::chrono_literals;
 using Kind = Message::Kind;
 
 constexpr auto tick = 250ms;
+constexpr auto tick_of_an_orphan = 20ms;
+/// One that leaves a lasting job stays so long for its vote, or for the ledger to do without that.
+constexpr auto time_to_resign = 5s;
+constexpr auto pause_between_searches = 2s;
 /// TCP makes its first two attempts to connect within this time.
 constexpr auto time_for_a_call = 2s;
 constexpr auto pause_between_calls = 250ms;
@@ -72,6 +78,7 @@ class Agent {
                .place = setup_.place,
                .attempt = setup_.attempt} {
     poller_.add(signals_.signal());
+    if (setup_.is_lasting()) succession_.emplace(setup_, hello_.life, rpc_, poller_, ranks_.registry());
     if (carrier) greet(std::move(carrier));
   }
   Agent(const Agent&) = delete;
@@ -81,16 +88,31 @@ class Agent {
     for (Errand& errand : errands_) errand.start.process().let_go();
   }
 
+  void found(Notebook first_pages) {
+    Succession& succession = succession_.value();
+    first_pages.put(page_of("seat", setup_.place),
+                    Agents::KeptSeat{.life = hello_.life, .port = succession.port()});
+    succession.found(first_pages.pages);
+    setup_.supervisor.clear();  // Until that says where it listens.
+  }
+
   int run() {
     while (!is_done()) {
-      rpc_.wait(Clock::now() + tick, poller_.signal());
+      const bool is_orphan = succession_ && succession_->is_orphan() && has_voters();
+      rpc_.wait(Clock::now() + (is_orphan ? tick_of_an_orphan : tick), poller_.signal());
       while (!poller_.take().empty()) continue;
       take_signals(0s);
       // It counts only time in which it runs, so that a pause of its whole host ends nothing.
-      silence_ += std::min<Clock::duration>(Clock::now() - looked_at_, pulse_period);
+      const auto since = std::min<Clock::duration>(Clock::now() - looked_at_, pulse_period);
+      silence_ += since;
       looked_at_ = Clock::now();
-      if (const std::shared_ptr<Carrier> carrier = link_.carrier())
-        if (carrier->work(std::bind_front(&Agent::take, this)) > 0) silence_ = {};
+      if (const std::shared_ptr<Carrier> carrier = link_.carrier()) {
+        const auto take_if_present = [&](const Message& message) {
+          if (link_.carrier() == carrier) take(message);
+        };
+        if (carrier->work(take_if_present) > 0) silence_ = {};
+      }
+      if (succession_ && !status_) attend_to(*succession_, since);
       ranks_.look_after();
       errands_.remove_if(std::bind_front(&Agent::has_ended, this));
       if (link_.owes_a_confirmation() || Clock::now() >= next_pulse_) {
@@ -99,6 +121,7 @@ class Agent {
       }
       if (!status_) keep_in_touch();
     }
+    if (status_ && supervisor() != nullptr) await_supervisor();
     return status_.value_or(128 + leaves_for_);
   }
 
@@ -114,13 +137,78 @@ class Agent {
 
   [[nodiscard]] bool is_done() const {
     if (status_) return link_.is_all_confirmed() || !link_.is_open() || silence_ > longest_lull;
-    return leaves_for_ != 0 && ranks_.is_empty() && (link_.is_all_confirmed() || !is_welcome());
+    if (leaves_for_ == 0 || !ranks_.is_empty()) return false;
+    if (!succession_) return link_.is_all_confirmed() || !is_welcome_;
+    const auto has_me = [this](const Voters& voters) {
+      return voters.contains(setup_.place) && voters.at(setup_.place).life == hello_.life;
+    };
+    const Ledger& ledger = succession_->ledger();
+    return leaving_for_ > time_to_resign ||
+           (!is_supervisors_parent_ && (link_.is_all_confirmed() || !is_welcome_) &&
+            !has_me(ledger.voters()) && !has_me(ledger.earlier()));
   }
 
-  [[nodiscard]] bool is_welcome() const { return hello_.was_welcomed != 0; }
+  /// Whether another supervisor could take over.
+  [[nodiscard]] bool has_voters() const {
+    return succession_ && !succession_->ledger().voters().empty();
+  }
+  Process* supervisor() { return succession_ ? succession_->supervisor() : nullptr; }
+
+  void attend_to(Succession& succession, Clock::duration since) {
+    succession.work(since);
+    follow_the_term(succession);
+    is_supervisors_parent_ = supervisor() != nullptr;
+    if (const std::optional<Exit>& exit = succession.supervisors_exit(); exit && !has_voters()) {
+      ranks_.end_all();
+      link_.attach(nullptr);
+      status_ = std::max(exit->code, EXIT_FAILURE);
+    }
+    if (leaves_for_ == 0 || is_supervisors_parent_) return;
+    if (ranks_.is_empty()) leaving_for_ += since;
+    // After a handover, its vote is needed first.
+    if (has_resigned_ || !link_.is_open() || !is_welcome_in_term_) return;
+    has_resigned_ = true;
+    succession.resign();
+    link_.send({Kind::resigned});
+  }
+
+  /// A link belongs to one term.
+  void follow_the_term(const Succession& succession) {
+    const Office& office = succession.office();
+    if (std::exchange(office_term_, office.term) != office.term) {
+      hello_.launch = setup_.launch = office.launch;
+      setup_.supervisor = {office.host};
+      setup_.port = office.port;
+      is_calling_.reset();
+      next_call_ = {};
+    }
+    const std::uint64_t earlier = std::exchange(hello_.term, succession.term());
+    if (earlier == hello_.term || earlier == 0) return;
+    if (link_.carrier()) link_.carrier()->close();
+    link_ = {};
+    is_welcome_in_term_ = false;
+    if (is_leaving_) link_.send({Kind::leaving});
+    if (has_resigned_) link_.send({Kind::resigned});
+    ranks_.retell();
+  }
+
+  /// It may yet find that the job has failed.
+  void await_supervisor() {
+    if (link_.carrier()) link_.carrier()->close();
+    const Exit exit = supervisor()->wait();
+    if (exit.signal == 0 && status_ == 0) status_ = exit.code;
+    // Until then, the shell that has started this agent does that.
+    if (setup_.is_detached() && succession_.value().ledger().has_entries())
+      copy_.write_status(status_.value());
+  }
 
   void greet(std::shared_ptr<Carrier> carrier) {
     ++hello_.carriers;
+    hello_.was_welcomed = is_welcome_in_term_ || has_had_a_rank_ ? 1 : 0;
+    if (succession_) {
+      hello_.position = succession_->ledger().position();
+      hello_.port = succession_->port();
+    }
     Message hello{.kind = Kind::hello};
     wire::append(hello.text, wire::bytes_of(hello_));
     carrier->watch(poller_);
@@ -137,9 +225,18 @@ class Agent {
       link_.attach(nullptr);
       next_call_ = Clock::now() + pause_between_calls;
     }
+    if (succession_ && message.kind == Kind::pulse && message.number != 0) {
+      succession_->note_led();
+      copy_.note_pulse();
+    }
+    if (succession_ && (message.kind == Kind::welcome || message.kind == Kind::office)) {
+      succession_->learn_of(wire::unpack<Office>(message.text).value_or(Office{}));
+      follow_the_term(*succession_);
+    }
     if (message.kind != Kind::welcome) return;
     next_call_ = {};
-    if (std::exchange(hello_.was_welcomed, 1) != 0) return;
+    is_welcome_in_term_ = true;
+    if (std::exchange(is_welcome_, true)) return;
     hello_.launch = setup_.launch = message.number;
     mark_ = succeed_earlier_agent(setup_);
   }
@@ -150,7 +247,12 @@ class Agent {
       status_ = static_cast<int>(order.number);
     } else if (order.kind == Kind::start_agent) {
       start_agent(order.rank, order.process);
+    } else if (order.kind == Kind::record) {
+      link_.send(succession_.value().take_record(order));
+    } else if (order.kind == Kind::copy) {
+      link_.send(copy_.take(order));
     } else {
+      has_had_a_rank_ |= order.kind == Kind::start;
       if (order.kind == Kind::start && order.process > 1 && setup_.is_task)
         take_signals(time_for_slurms_signal);
       ranks_.obey(order);
@@ -185,20 +287,27 @@ class Agent {
   void handle_signal(int number) {
     // A hang-up of the launcher's ssh ends only that carrier.
     if (number == SIGCHLD || number == SIGTSTP || (number == SIGHUP && setup_.attempt > 0)) return;
+    if (supervisor() != nullptr && (number == SIGUSR1 || number == SIGUSR2))
+      return void(::kill(supervisor()->pid(), number));
     if (!witness_ || !witness_->has_got(number)) ranks_.signal(number);
     if (number != SIGHUP && number != SIGINT && number != SIGQUIT && number != SIGTERM) return;
+    is_leaving_ = true;
     link_.send({Kind::leaving});
     ranks_.refuse_more(number);
     if (setup_.is_task) return;  // Slurm decides how long the rank has.
-    if (std::exchange(leaves_for_, number) != 0) ranks_.end_all();
+    if (std::exchange(leaves_for_, number) != 0) {
+      ranks_.end_all();
+      if (is_supervisors_parent_) leaving_for_ = 2 * time_to_resign;
+    }
     ranks_.signal(SIGCONT);
   }
 
   /// After an outage, TCP may take as long again to send anything on an old connection.
   void keep_in_touch() {
     if (silence_ > patience()) give_up("does not answer");
+    if (succession_ && std::exchange(must_search_, false)) search_for_the_office(*succession_);
     const bool is_heard = link_.is_open() && silence_ < longest_lull;
-    if (is_heard || rpc_.has_calls() || Clock::now() < next_call_) return;
+    if (is_heard || !is_calling_.expired() || Clock::now() < next_call_) return;
     bootstrap::Endpoints endpoints;
     for (const std::string& host : setup_.supervisor) {
       const bootstrap::Listing listing = resolver_.look_up(host);
@@ -207,11 +316,21 @@ class Agent {
         endpoints.push_back({at.address, setup_.port});
     }
     if (endpoints.empty()) return;
-    rpc_.call(
-        interfaces_.foreign_first(endpoints), {{.purpose = wire::Purpose::log}}, time_for_a_call,
-        [this, was_closed = link_.carrier() && !link_.is_open()](bootstrap::Outcome& outcome) {
-          end_call(outcome, was_closed);
-        });
+    const auto call = std::make_shared<bool>();
+    is_calling_ = call;
+    rpc_.call(interfaces_.foreign_first(endpoints), {{.purpose = wire::Purpose::log}},
+              time_for_a_call,
+              [this, call, was_closed = link_.carrier() && !link_.is_open()](bootstrap::Outcome& outcome) {
+                if (is_calling_.lock() == call) end_call(outcome, was_closed);
+              });
+  }
+
+  /// The job may have gone on without its first host.
+  void search_for_the_office(Succession& succession) {
+    if (Clock::now() < next_search_) return;
+    if (const auto answer = find_office(setup_.key(), setup_.names, setup_.agents_port, searches_++))
+      succession.learn_of(answer->office);
+    next_search_ = Clock::now() + pause_between_searches;
   }
 
   void end_call(bootstrap::Outcome& outcome, bool was_closed) {
@@ -222,15 +341,20 @@ class Agent {
     next_call_ = Clock::now() + pause_between_calls;
     problem_ = outcome.problem;
     const bool is_foreign = outcome.result == bootstrap::Result::foreign;
-    if (is_foreign && !is_welcome() && !link_.is_open() && silence_ > longest_lull)
+    if (is_foreign && !is_welcome_ && !link_.is_open() && silence_ > longest_lull)
       give_up("does not take this agent");
+    const bool is_refused = is_foreign || !outcome.refusals.empty();
+    if (succession_ && has_voters()) {
+      if (is_refused && !link_.is_open()) succession_->note_gone();
+      return;
+    }
     // A refusal alone may be a firewall's. And some launchers cannot be called at all.
-    if (was_closed && (is_foreign || !outcome.refusals.empty() || !has_called_))
-      give_up("has gone");
+    if (was_closed && (is_refused || !has_called_) && supervisor() == nullptr) give_up("has gone");
+    must_search_ = !is_welcome_ && setup_.attempt == 0;
   }
 
   [[nodiscard]] Clock::duration patience() const {
-    if (is_welcome() || setup_.is_direct) return std::chrono::seconds(setup_.patience);
+    if (is_welcome_ || setup_.is_direct) return std::chrono::seconds(setup_.patience);
     if (setup_.attempt > 0) return time_to_call_from_a_tree;
     return bootstrap::join_timeout_from_environment();
   }
@@ -250,18 +374,34 @@ class Agent {
   bootstrap::Interfaces interfaces_;
   Link link_;
   os::Descriptor mark_;
+  FolderCopy copy_{setup_};
   HostRanks ranks_{setup_, link_, poller_};  // They go before the link, whose end says so.
   std::list<Errand> errands_;
+  std::optional<Succession> succession_;
 
   Clock::time_point began_at_ = Clock::now();
   Clock::time_point looked_at_ = began_at_;
   Clock::time_point next_pulse_{};
   Clock::time_point next_call_{};
   Clock::duration silence_{};
+  std::weak_ptr<bool> is_calling_;  ///< The call's handler has it.
   bool has_called_ = false;
+  bool is_welcome_ = false;
+  bool is_leaving_ = false;
   std::string problem_ = "no call has ended";
   int leaves_for_ = 0;  ///< The signal that has told it to.
   std::optional<int> status_;
+
+  // In a lasting job.
+  std::uint64_t office_term_ = 0;
+  bool is_welcome_in_term_ = false;
+  bool has_had_a_rank_ = false;
+  bool is_supervisors_parent_ = false;
+  bool has_resigned_ = false;
+  Clock::duration leaving_for_{};
+  bool must_search_ = false;
+  unsigned searches_ = 0;
+  Clock::time_point next_search_{};
 };
 
 os::Descriptor copy_of(int stream) {
@@ -270,10 +410,12 @@ os::Descriptor copy_of(int stream) {
 
 }  // namespace
 
-int serve_as_agent(AgentSetup setup) {
+int serve_as_agent(AgentSetup setup, const std::optional<Notebook>& first_pages) {
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
-  return Agent(std::move(setup), nullptr).run();
+  Agent agent(std::move(setup), nullptr);
+  if (first_pages) agent.found(*first_pages);
+  return agent.run();
 }
 
 void serve_launcher() {

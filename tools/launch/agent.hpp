@@ -3,13 +3,13 @@
 #include "launch/agent_setup.hpp"
 
 // An agent is the parent of a host's ranks. It starts, signals and kills them as the job's
-// supervisor says, and reports their output and their ends. If it loses the supervisor, it ends
-// them.
+// supervisor says, and reports their output and their ends. If it loses the supervisor, and
+// no other takes over, it ends them.
 namespace landfall::launch {
 
 /// For one that the user has started. Returns the job's exit status, and throws if it must leave
-/// the job early.
-int serve_as_agent(AgentSetup setup);
+/// the job early. With `first_pages` it founds a lasting job, whose ledger begins with those.
+int serve_as_agent(AgentSetup setup, const std::optional<Notebook>& first_pages = {});
 /// For one that a launcher has started, which gets its setup on its standard input.
 void serve_launcher();
 

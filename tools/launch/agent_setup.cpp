@@ -14,7 +14,7 @@ namespace landfall::launch {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentSetup, errand, job_dir, record, command, folder, variables,
                                    secret, hosts, job_id, supervisor, port, patience, place,
                                    attempt, launch, is_direct, is_task, remote_start, program,
-                                   logins)
+                                   logins, names, agents_port, keeper_port, printed)
 
 namespace {
 

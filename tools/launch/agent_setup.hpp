@@ -2,10 +2,12 @@
 
 #include <chrono>
 #include <cstdint>
+#include <filesystem>
 #include <string>
 #include <vector>
 
 #include "launch/command.hpp"
+#include "launch/ledger.hpp"
 #include "wire/handshake.hpp"
 
 namespace landfall::launch {
@@ -43,9 +45,21 @@ struct AgentSetup {
   std::string program;              ///< The `landfall` command on the launcher's host.
   std::vector<std::string> logins;  ///< By place. An empty one stands for this host.
 
-  // Of a detached job.
+  // Of a lasting job.
+  std::vector<std::string> names;  ///< Of the hosts, by place. Empty for any other job.
+  std::uint16_t agents_port = 0;   ///< Where agents answer each other, if that is free.
+  std::uint16_t keeper_port = 0;   ///< As the user has given it.
+
+  /// A detached job's folder, which has the job folder within it. Or else that of a lasting job.
   std::string job_dir;
-  std::string record;  ///< The text of the file by which `attach` finds it.
+  std::string record;  ///< The text of the file by which `attach` finds a detached job.
+  /// What `attach` has had of each file of output.
+  std::map<std::string, std::uint64_t> printed;
+
+  [[nodiscard]] bool is_lasting() const { return !names.empty(); }
+  [[nodiscard]] bool is_detached() const { return !record.empty(); }
+  /// By which `landfall status` finds a lasting job. It may be empty.
+  [[nodiscard]] std::string job_folder() const { return is_detached() ? job_dir + "/job" : job_dir; }
 
   [[nodiscard]] std::string encode() const;
   static AgentSetup decode(const std::string& bytes);
@@ -69,11 +83,18 @@ struct Hello {
   std::uint32_t place = 0;
   std::uint32_t attempt = 0;
   std::uint32_t carriers = 0;  ///< Counts them, since an earlier one may be the slower.
+  /// By this supervisor, or an earlier one has started a rank there.
   std::uint32_t was_welcomed = 0;
+  // In a lasting job.
+  std::uint64_t term = 0;  ///< See `Election::term`.
+  Position position{};
+  std::uint64_t port = 0;
 };
 
 /// An agent of another release would misread the messages.
 inline constexpr const char* link_format = "2";
+/// In place of that, it makes an agent's child the supervisor.
+inline constexpr const char* link_of_supervisor = "supervisor";
 
 /// Five peer timeouts, and 30 s at least. Then 4 s more, since the last pulse came before the
 /// outage, and a call takes time after it.

@@ -38,6 +38,7 @@ Agents::Agents(Plan plan, Handlers handlers)
   const bootstrap::Address any = bootstrap::wildcard_address(interfaces.has_ipv6());
   listener_ = setup.port == 0 ? bootstrap::listen_in_range(any, 0, 0, 0)
                               : bootstrap::try_listen({any, setup.port});
+  if (!listener_ && plan_.term > 1) listener_ = bootstrap::listen_in_range(any, 0, 0, 0);
   if (!listener_) {
     throw std::runtime_error(
         fmt::format("port {}, on which the job's agents are to call, is in use, as by another job",
@@ -81,9 +82,10 @@ void Agents::serve(const std::stop_token& stop) {
     // A pause of this process condemns no host.
     const auto since = std::min<Clock::duration>(now - std::exchange(looked_at, now), pulse_period);
     for (Place place = 0; place < seats_.size(); ++place) look_at(place, since);
+    for (Observer* const observer : observers_) observer->on_tick(since);
     if (now < next_pulse) continue;
     next_pulse = now + pulse_period;
-    for (Seat& seat : seats_) seat.link.send_pulse();
+    for (Seat& seat : seats_) seat.link.send_pulse(is_followed_ ? 1 : 0);
     std::erase_if(callers_, [&](const auto& entry) {
       const Caller& caller = entry.second;
       if (!caller.place)
@@ -130,7 +132,60 @@ void Agents::try_from_here(Place place) try {
 }
 
 void Agents::send(Place place, const Message& message) {
-  if (seats_[place].has_link) seats_[place].link.send(message);
+  Seat& seat = seats_[place];
+  if (!seat.has_link) return;
+  constexpr std::array orders{Kind::start, Kind::kill, Kind::signal, Kind::move, Kind::start_agent};
+  const bool is_held = plan_.term > 0 && std::ranges::count(orders, message.kind) > 0;
+  is_held ? seat.held.push_back(message) : seat.link.send(message);
+}
+
+Office Agents::office() const {
+  if (plan_.term == 0) return {};
+  return {setup().launch, plan_.term, setup().names.at(setup().place), setup().port};
+}
+
+void Agents::recall(const Notebook& kept) {
+  for (Place place = 0; place < seats_.size(); ++place) {
+    KeptSeat seat;
+    kept.get(page_of("seat", place), seat);
+    seats_[place].attempt = seat.attempt;
+    if (seat.life == 0) continue;
+    seats_[place].hello = {.life = seat.life, .port = seat.port};
+    open_link(place);
+  }
+}
+
+void Agents::remember(Notebook& notebook) {
+  for (Place place = 0; place < seats_.size(); ++place) {
+    Seat& seat = seats_[place];
+    const Hello hello = seat.hello.value_or(Hello{});
+    notebook.put(page_of("seat", place),
+                 KeptSeat{hello.life, seat.attempt, static_cast<std::uint32_t>(hello.port)});
+    seat.releasable = seat.hello ? seat.held.size() : 0;
+  }
+}
+
+void Agents::release_orders() {
+  for (Seat& seat : seats_) {
+    for (; seat.releasable > 0; --seat.releasable, seat.held.pop_front())
+      seat.link.send(std::move(seat.held.front()));
+  }
+}
+
+void Agents::await_confirmations() {
+  const auto owes_one = [](const Seat& seat) {
+    return seat.link.is_open() && !seat.link.is_all_confirmed();
+  };
+  for (const auto end = Clock::now() + 200ms; Clock::now() < end; std::this_thread::sleep_for(2ms)) {
+    const std::scoped_lock lock(mutex_);
+    if (std::ranges::none_of(seats_, owes_one)) return;
+  }
+}
+
+void Agents::dismiss_all(const std::string& why) {
+  for (const Seat& seat : seats_) {
+    if (seat.link.carrier()) seat.link.carrier()->send(refusal(why));
+  }
 }
 
 void Agents::send_to_all(const Message& message) {
@@ -161,7 +216,8 @@ void Agents::read_start(Place place) {
 void Agents::read_caller(Caller& caller) {
   const std::size_t bytes = caller.carrier->work([&](const Message& message) {
     if (caller.place) return take(*caller.place, caller.carrier, message);
-    if (message.kind == Kind::hello) caller.place = take_hello(caller.carrier, message);
+    if (message.kind != Kind::hello) return handlers_.on_request(*caller.carrier, message);
+    caller.place = take_hello(caller.carrier, message);
   });
   if (caller.place) note_heard(*caller.place, caller.carrier, bytes);
 }
@@ -171,6 +227,10 @@ std::optional<Message> Agents::objection_to(const Hello& hello) const {
     return refusal("this agent belongs to an earlier launch of the job");
   if (hello.place >= seats_.size() || hello.hosts != layout_)
     return refusal("this agent's hosts file or options differ from those of the job");
+  // An election has begun, in which most of the job took part.
+  if (hello.term > plan_.term) std::_Exit(no_connection);
+  if (hello.term != 0 && hello.term < plan_.term)
+    return Message{.kind = Kind::office, .text = wire::pack(office())};
   const Seat& seat = seats_[hello.place];
   if (seat.hello && seat.hello->life == hello.life) return std::nullopt;
   const bool is_summoned = is_awaited(hello.place) && hello.attempt == seat.attempt;
@@ -181,7 +241,7 @@ std::optional<Message> Agents::objection_to(const Hello& hello) const {
   return std::nullopt;
 }
 
-std::optional<Agents::Place> Agents::take_hello(const std::shared_ptr<Carrier>& carrier,
+std::optional<Place> Agents::take_hello(const std::shared_ptr<Carrier>& carrier,
                                                 const Message& message) {
   if (message.text.size() != sizeof(Hello)) return std::nullopt;
   const auto hello = wire::load<Hello>(std::as_bytes(std::span(message.text)));
@@ -198,14 +258,19 @@ std::optional<Agents::Place> Agents::take_hello(const std::shared_ptr<Carrier>& 
   seat.parent.reset();
   seat.closed_for = {};
   open_link(hello.place);
-  carrier->send({.kind = Kind::welcome, .number = setup().launch});
+  carrier->send({.kind = Kind::welcome, .number = setup().launch, .text = wire::pack(office())});
+  const bool is_new = !has_arrived(hello.place);
   seat.link.attach(carrier);
+  if (!is_new || plan_.term == 0) return hello.place;
+  for (Observer* const observer : observers_) observer->on_arrival(hello.place, hello);
+  ::kill(::getpid(), SIGCHLD);  // Its orders wait for the supervisor's next look.
   return hello.place;
 }
 
 void Agents::take(Place place, const std::shared_ptr<Carrier>& carrier, const Message& message) {
   Link& link = seats_[place].link;
   if (link.carrier() != carrier || !link.accept(message)) return;
+  for (Observer* const observer : observers_) observer->on_message(place, message);
   if (message.kind != Kind::unreached) return handlers_.on_message(place, message);
   if (message.rank < seats_.size() && seats_[message.rank].parent == place)
     try_from_here(message.rank);
@@ -223,7 +288,7 @@ void Agents::look_at(Place place, Clock::duration since_last_look) {
   Seat& seat = seats_[place];
   if (!seat.has_link) return;
   seat.silence += since_last_look;
-  if (is_present(place) && !seat.link.is_open()) seat.closed_for += since_last_look;
+  if (has_arrived(place) && !seat.link.is_open()) seat.closed_for += since_last_look;
   if (status_) return;
   if (is_present(place)) {
     if (seat.closed_for > time_to_call_again) return give_up(place, {no_connection}, "it has gone");
@@ -299,7 +364,7 @@ int Agents::conclude(int status, Printer& errors) {
       errors.say("every rank has finished; waiting for the command that started them to exit");
     lock.unlock();
     for (const int number : signals.take(Clock::now() + 10ms)) {
-      if (number != SIGCHLD && !step_) return status == 0 ? 128 + number : status;
+      if (number != SIGCHLD && !step_ && plan_.term == 0) return status == 0 ? 128 + number : status;
     }
     lock.lock();
   }

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "launch/election.hpp"
 #include "launch/printing.hpp"
 #include "launch/remote_start.hpp"
 
@@ -16,7 +17,22 @@ namespace landfall::launch {
 /// handlers with `mutex()` locked, and everybody else locks it too.
 class Agents {
  public:
-  using Place = std::uint32_t;
+  /// It is called as the handlers are.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    /// For the first hello of a link.
+    virtual void on_arrival(Place place, const Hello& hello) = 0;
+    virtual void on_message(Place place, const Message& message) = 0;
+    virtual void on_tick(Clock::duration since_last) = 0;
+  };
+
+  /// What the next supervisor of a lasting job knows of a place.
+  struct KeptSeat {
+    std::uint64_t life = 0;
+    std::uint32_t attempt = 0;
+    std::uint32_t port = 0;
+  };
 
   struct Handlers {
     /// The place has a new link, on which nothing has been sent.
@@ -26,6 +42,8 @@ class Agents {
     std::function<void(Place, const Exit&, const std::string& cause)> on_loss;
     /// For a line that the command which starts an agent has printed.
     std::function<void(Place, std::size_t stream, std::string_view line)> on_text;
+    /// For each message of a caller that is no agent.
+    std::function<void(Carrier&, const Message&)> on_request;
   };
 
   struct Plan {
@@ -35,6 +53,7 @@ class Agents {
     /// Each agent starts so many others, and this process as many. 0: it starts all.
     unsigned fan_out = 0;
     int registry = -1;  ///< As in `ProcessSpec`.
+    std::uint64_t term = 0;  ///< 0 unless the job is lasting.
   };
 
   /// It listens at once, and serves from `begin` on.
@@ -46,6 +65,7 @@ class Agents {
 
   [[nodiscard]] std::mutex& mutex() { return mutex_; }
   [[nodiscard]] const AgentSetup& setup() const { return plan_.setup; }
+  [[nodiscard]] Place places() const { return static_cast<Place>(seats_.size()); }
 
   /// Starts an agent there or begins to wait for one, unless it has one. Throws if that fails.
   /// A host that `may_reboot` is tried again and again, for as long as a `join` would wait.
@@ -66,6 +86,31 @@ class Agents {
   /// Counts the bytes that have come from its agents.
   [[nodiscard]] std::uint64_t heard_from(Place place) const { return seats_[place].heard_bytes; }
 
+  // For a lasting job. An order about a process is held there until the ledger has its cause.
+
+  /// It must last until `stop`.
+  void observe(Observer& observer) { observers_.push_back(&observer); }
+  [[nodiscard]] std::uint64_t term() const { return plan_.term; }
+  [[nodiscard]] Office office() const;
+  void recall(const Notebook& kept);
+  void remember(Notebook& notebook);
+  /// Those that were held at the last `remember`, for agents that had come by then.
+  void release_orders();
+  [[nodiscard]] const std::optional<Hello>& hello_of(Place place) const {
+    return seats_[place].hello;
+  }
+  /// Whether its agent has called this supervisor, and is not only recalled.
+  [[nodiscard]] bool has_arrived(Place place) const {
+    return seats_[place].link.carrier() != nullptr;
+  }
+  [[nodiscard]] bool is_heard(Place place) const {
+    return has_arrived(place) && silence_of(place) < longest_lull;
+  }
+  void set_followed(bool is_followed) { is_followed_ = is_followed; }
+  /// For a moment at most. It must not have the mutex.
+  void await_confirmations();
+  void dismiss_all(const std::string& why);
+
   /// Tells the agents that the job has ended with this status, and waits until they have gone.
   /// Returns the status, which the failure of a command that started one may change. It must not
   /// have the mutex.
@@ -83,6 +128,8 @@ class Agents {
     Clock::duration closed_for{};
     std::optional<Clock::duration> next_try{};  ///< A silence, if the host may be rebooting.
     std::uint64_t heard_bytes = 0;
+    std::deque<Message> held{};
+    std::size_t releasable = 0;
   };
 
   struct Caller {
@@ -109,12 +156,14 @@ class Agents {
   Plan plan_;
   Handlers handlers_;
   std::uint64_t layout_ = plan_.setup.hash_of_layout();
+  std::vector<Observer*> observers_;
+  bool is_followed_ = false;
   std::mutex mutex_;
   os::Descriptor listener_;
   Poller poller_;
   std::vector<Seat> seats_;
   std::map<std::uint64_t, Caller> callers_;  ///< Their keys follow those of the places.
-  std::uint64_t next_key_ = plan_.places;
+  std::uint64_t next_key_ = std::uint64_t{1} << 32;
   std::optional<Process> step_;
   bool has_any_come_ = false;
   bool is_any_lost_ = false;

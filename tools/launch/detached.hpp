@@ -19,6 +19,7 @@ struct DetachedSpec {
   std::string folder;
   std::optional<std::string> hosts_file;  ///< Empty: the job runs on this host.
   Command remote_start;
+  bool may_move = false;  ///< It may be a lasting job, whose folder is then on other hosts too.
 };
 
 /// Returns 0 once the job has joined. If it ends first, it prints its output and returns its

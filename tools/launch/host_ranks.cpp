@@ -10,6 +10,7 @@
 #include "bootstrap/environment.hpp"
 #include "bootstrap/moves.hpp"
 #include "bootstrap/notes.hpp"
+#include "launch/printing.hpp"
 #include "launch/ranks.hpp"
 #include "launch/receipt.hpp"
 
@@ -37,6 +38,7 @@ void HostRanks::write_files() {
   if (setup_.is_task) return;
   folder.claim();
   for (const auto& [name, text] : {std::pair<const char*, const std::string*>{"moves", &moves_},
+                                   {"keeper", &keeper_},
                                    {"secret", &setup_.secret},
                                    {"hosts", &setup_.hosts}}) {
     if (are_files_old_ || !folder.has(name)) folder.write(name, *text, bootstrap::Flush::no);
@@ -57,8 +59,10 @@ fs::path HostRanks::file_of(Rank rank, const char* ending) const {
 void HostRanks::obey(const Message& order) {
   if (order.kind == Kind::start) return start(order);
   if (order.kind == Kind::signal) return signal(static_cast<int>(order.number));
-  if (order.kind == Kind::move) {
-    moves_ += order.text;
+  if (order.kind == Kind::room) note_printed(order);
+  if (order.kind == Kind::move || order.kind == Kind::keeper) {
+    if (order.kind == Kind::move) moves_ = moves_.substr(0, order.number) + order.text;
+    if (order.kind == Kind::keeper) keeper_ = order.text;
     are_files_old_ = true;
     return mend_files();
   }
@@ -86,13 +90,20 @@ Environment HostRanks::variables_of(Rank rank, const Child& child) const {
   variables["LANDFALL_LAUNCH"] = fmt::format("{:016x}", setup_.launch);
   variables["LANDFALL_SECRET_FILE"] = folder / "secret";
   variables["LANDFALL_HOSTS"] = folder / "hosts";
+  if (setup_.is_lasting()) variables["LANDFALL_KEEPER"] = folder / "keeper";
   variables[bootstrap::moves_variable] = folder / "moves";
   if (variables["LANDFALL_SIZE"] != "1") variables[bootstrap::meeting_variable] = folder / "hosts";
   return variables;
 }
 
 void HostRanks::start(const Message& order) {
-  if (children_.contains(order.rank)) kill(order.rank);
+  // A new supervisor repeats the orders that may have been lost.
+  const auto ended = last_ends_.find(order.rank);
+  if (ended != last_ends_.end() && ended->second.process >= order.process) return;
+  if (children_.contains(order.rank)) {
+    if (children_.at(order.rank).number >= order.process) return;
+    kill(order.rank);
+  }
   Child& child = children_[order.rank];
   child.number = order.process;
   child.resumes = order.stream;
@@ -101,7 +112,7 @@ void HostRanks::start(const Message& order) {
   try {
     spawn(order.rank, child);
   } catch (const std::system_error& error) {
-    link_.send({Kind::output, order.rank, child.number, /*stream=*/1, 0,
+    send_output({Kind::output, order.rank, child.number, /*stream=*/1, 0,
                 fmt::format("landfall: {}\n", error.what())});
     report_end(order.rank, {cannot_start});
   }
@@ -150,9 +161,44 @@ void HostRanks::send_output(Rank rank, Child& child, bool takes_all) {
       bytes.resize(count);
       left -= count;
       stream.room -= count;
-      link_.send({Kind::output, rank, child.number, index, 0, std::move(bytes)});
+      send_output({Kind::output, rank, child.number, index, 0, std::move(bytes)});
     }
   }
+}
+
+void HostRanks::send_output(const Message& output) {
+  link_.send(output);
+  if (!setup_.is_lasting()) return;
+  Unprinted& unprinted = unprinted_[{output.rank, output.process, output.stream}];
+  unprinted.bytes += output.text;
+  unprinted.has_ended = output.text.empty();
+}
+
+void HostRanks::note_printed(const Message& room) {
+  const auto found = unprinted_.find({room.rank, room.process, room.stream});
+  if (found == unprinted_.end()) return;
+  if (room.number == 0) return void(unprinted_.erase(found));
+  auto& [bytes, taken, has_ended] = found->second;
+  taken = std::min(taken + room.number, bytes.size());
+  const std::size_t whole = std::string_view(bytes).substr(0, taken).rfind('\n') + 1;
+  const std::size_t printed = taken - whole >= longest_line_bytes ? taken : whole;
+  bytes.erase(0, printed);
+  taken -= printed;
+}
+
+void HostRanks::retell() {
+  for (auto& [key, unprinted] : unprinted_) {
+    const auto [rank, process, stream] = key;
+    const auto child = children_.find(rank);
+    const auto again = static_cast<std::int64_t>(std::exchange(unprinted.taken, 0));
+    if (child != children_.end() && child->second.number == process)
+      child->second.streams.at(stream).room -= again;
+    if (!unprinted.bytes.empty()) link_.send({Kind::output, rank, process, stream, 0, unprinted.bytes});
+    if (unprinted.has_ended) link_.send({Kind::output, rank, process, stream});
+  }
+  for (const auto& [rank, end] : last_ends_) link_.send(end);
+  for (const auto& [rank, child] : children_)
+    link_.send({Kind::stopped, rank, child.number, 0, child.told_stop});
 }
 
 void HostRanks::kill(Rank rank) {
@@ -167,9 +213,15 @@ void HostRanks::kill(Rank rank) {
 void HostRanks::report_end(Rank rank, const Exit& exit) {
   Child& child = children_.at(rank);
   send_output(rank, child, /*takes_all=*/true);
-  for (const std::uint32_t stream : {0, 1}) link_.send({Kind::output, rank, child.number, stream});
-  link_.send({Kind::ended, rank, child.number, static_cast<std::uint32_t>(exit.signal),
-              static_cast<std::uint64_t>(exit.code), contents_of(file_of(rank, "notes"))});
+  for (const std::uint32_t stream : {0, 1}) send_output({Kind::output, rank, child.number, stream});
+  const Message end{Kind::ended,
+                    rank,
+                    child.number,
+                    static_cast<std::uint32_t>(exit.signal),
+                    static_cast<std::uint64_t>(exit.code),
+                    contents_of(file_of(rank, "notes"))};
+  link_.send(end);
+  if (setup_.is_lasting()) last_ends_[rank] = end;
   children_.erase(rank);
 }
 

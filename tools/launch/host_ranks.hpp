@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <tuple>
 
 #include "launch/agent_setup.hpp"
 #include "launch/guardian.hpp"
@@ -21,7 +22,10 @@ class HostRanks {
   void obey(const Message& order);
   /// Passes on output, and reports the processes that have stopped or ended.
   void look_after();
+  /// Tells a new supervisor all that the last may have taken with it.
+  void retell();
   void signal(int signal_number) const;
+  [[nodiscard]] int registry() const { return guardian_.registry(); }
   /// Kills them all, and reports that.
   void end_all();
   /// From now on, a process that is to start counts as ended by this signal.
@@ -43,7 +47,16 @@ class HostRanks {
     std::uint64_t told_stop = 0;
   };
 
+  /// Of one stream, from the start of the first line that has not been printed whole.
+  struct Unprinted {
+    std::string bytes{};
+    std::size_t taken = 0;  ///< The supervisor has given back the room of so many.
+    bool has_ended = false;
+  };
+
   void start(const Message& order);
+  void send_output(const Message& output);
+  void note_printed(const Message& room);
   /// Returns the ends for the process.
   std::array<os::Descriptor, 2> open_streams(Rank rank, Child& child) const;
   void spawn(Rank rank, Child& child);
@@ -61,10 +74,15 @@ class HostRanks {
   const Poller& poller_;
   Guardian guardian_{{}};
   std::string moves_;
+  std::string keeper_;
   bool are_files_old_ = false;
   Clock::time_point next_mending_{};
   int refusal_ = 0;
   std::map<Rank, Child> children_;
+  // Only in a lasting job.
+  std::map<Rank, Message> last_ends_;
+  /// By rank, process and stream.
+  std::map<std::tuple<Rank, std::uint32_t, std::uint32_t>, Unprinted> unprinted_;
 };
 
 }  // namespace landfall::launch

@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <tuple>
 
 #include "bootstrap/notes.hpp"
 #include "launch/command.hpp"
@@ -39,6 +40,10 @@ struct Ending {
   /// Whether the program failed by itself, and was not ended from outside.
   [[nodiscard]] bool is_own_failure() const;
   [[nodiscard]] std::string describe() const;
+
+  static auto fields(auto& m) {
+    return std::tie(m.rank, m.exit, m.cause, m.remedy, m.notes.sum, m.stage, m.generation);
+  }
 };
 
 /// What the user has asked of the job.

@@ -48,10 +48,12 @@ void keep(const std::stop_token& stop, const Options& launch,
 
 }  // namespace
 
-LaunchLog::LaunchLog(const Options& launch, const membership::KeeperSettings& settings)
-    : storage_(membership::storage_for_keeper(launch)), launch_(launch) {
+LaunchLog::LaunchLog(const Options& launch, const membership::KeeperSettings& settings,
+                     std::shared_ptr<membership::Storage> storage)
+    : storage_(storage ? std::move(storage) : membership::storage_for_keeper(launch)), launch_(launch) {
   auto keeper = std::make_unique<membership::Keeper>(launch, storage_, settings);
   address_ = keeper->address();
+  port_ = keeper->port();
   std::packaged_task<void(const std::stop_token&)> task(
       [launch, keeper = std::move(keeper)](const std::stop_token& stop) mutable {
         keep(stop, launch, std::move(keeper));
@@ -101,7 +103,7 @@ void LaunchLog::retire(std::span<const Rank> ranks, membership::Entry::Deaths de
   lacked_room_ = false;
   if (!ranks.empty()) use_log(ending(Kind::retire, ranks, deaths));
   for (const Rank rank : ranks) {
-    if (is_retired_by_others(rank)) last_retirements_[rank] = {job(), job()->changed_at(rank)};
+    if (is_retired_by_others(rank)) own_retirements_[rank] = retirement_of(rank);
   }
 }
 
@@ -125,13 +127,20 @@ void LaunchLog::enter_what_is_owed() {
 void LaunchLog::refresh() {
   enter_what_is_owed();
   use_log([](membership::Log& log) { log.refresh(); });
+  if (job() == nullptr) return;
+  std::erase_if(own_retirements_, [this](const auto& each) {
+    return each.first >= job()->size() || each.second != retirement_of(each.first);
+  });
 }
 
 bool LaunchLog::is_retired_by_others(Rank rank) const {
   if (job() == nullptr || rank >= job()->size() || !job()->is_open(rank)) return false;
-  const auto last = last_retirements_.find(rank);
-  return last == last_retirements_.end() ||
-         last->second != std::pair(job(), job()->changed_at(rank));
+  const auto last = own_retirements_.find(rank);
+  return last == own_retirements_.end() || last->second != retirement_of(rank);
+}
+
+LaunchLog::Retirement LaunchLog::retirement_of(Rank rank) const {
+  return {log_->jobs().size(), job()->changed_at(rank)};
 }
 
 }  // namespace landfall::launch

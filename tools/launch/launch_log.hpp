@@ -19,7 +19,9 @@ namespace landfall::launch {
 class LaunchLog {
  public:
   /// With a keeper on a thread. The arguments are as for `membership::Keeper`.
-  explicit LaunchLog(const Options& launch, const membership::KeeperSettings& settings = {});
+  /// Without a `storage`, it is that of `storage_for_keeper`.
+  explicit LaunchLog(const Options& launch, const membership::KeeperSettings& settings = {},
+                     std::shared_ptr<membership::Storage> storage = nullptr);
   /// With `landfall keeper` as a process, since no thread can enter ranks' own networks.
   /// That must be given the same `shared_copy`.
   LaunchLog(const Options& launch, const ProcessSpec& keeper, const std::string& shared_copy);
@@ -34,6 +36,7 @@ class LaunchLog {
 
   /// For LANDFALL_KEEPER, if the keeper is on a thread.
   [[nodiscard]] const std::string& address() const { return address_; }
+  [[nodiscard]] std::uint16_t port() const { return port_; }
 
   /// For ranks whose processes have failed, or whose hosts are lost. Call it before a restart.
   void retire(std::span<const Rank> ranks,
@@ -55,12 +58,23 @@ class LaunchLog {
   /// Whether the keeper or the user has retired the rank since `retire` was last called for it.
   [[nodiscard]] bool is_retired_by_others(Rank rank) const;
 
+  /// Of a rank that `retire` has ended: the number of stages then, and `Job::changed_at`.
+  struct Retirement {
+    std::uint64_t stages = 0;
+    std::uint64_t change = 0;
+
+    bool operator==(const Retirement&) const = default;
+  };
+  /// The next supervisor must be given them.
+  std::map<Rank, Retirement>& own_retirements() { return own_retirements_; }
+
  private:
   using Step = std::function<void(membership::Log&)>;
 
   /// False if the step has failed.
   bool use_log(const Step& step);
   void enter_what_is_owed();
+  [[nodiscard]] Retirement retirement_of(Rank rank) const;
 
   std::shared_ptr<membership::Storage> storage_;
   std::shared_ptr<membership::Log> log_ = std::make_shared<membership::Log>(storage_);
@@ -68,10 +82,11 @@ class LaunchLog {
   bool is_given_up_ = false;
   bool lacked_room_ = false;
   std::function<bool(Clock::duration)> is_still_wanted_;
-  std::map<Rank, std::pair<const membership::Job*, std::uint64_t>> last_retirements_;
+  std::map<Rank, Retirement> own_retirements_;
   /// About ranks that get no further process, and so right however late they are entered.
   std::deque<Step> owed_;
   std::string address_;
+  std::uint16_t port_ = 0;
   std::optional<Process> process_;
   std::future<void> keeper_end_;
   std::jthread thread_;

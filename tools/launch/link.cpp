@@ -146,8 +146,8 @@ void Link::send(Message message) {
   transmit(unconfirmed_.emplace_back(std::move(message)));
 }
 
-void Link::send_pulse() {
-  Message pulse{.sent = sent_};
+void Link::send_pulse(std::uint64_t number) {
+  Message pulse{.number = number, .sent = sent_};
   transmit(pulse);
 }
 

@@ -17,11 +17,13 @@ namespace landfall::launch {
 struct Message {
   enum class Kind : std::uint32_t {
     // These belong to one carrier, and are not repeated on the next.
-    pulse,    ///< Says only what the sender has sent and received.
+    pulse,    ///< A supervisor's `number` says whether half of a lasting job follows it.
     ready,    ///< An agent that ssh has started waits for `setup`, and no terminal would echo it.
     setup,    ///< The text is an `AgentSetup`.
     hello,    ///< The text is a `Hello`. The link goes on over this carrier.
-    welcome,  ///< `number` names the launch.
+    welcome,  ///< `number` names the launch, and the text is an `Office`.
+    office,   ///< The same text, for an agent that has yet to follow that term.
+    question,  ///< The text is a `Question` to an agent, or its `Answer`.
     busy,     ///< Another agent is still heard in that place.
     file,     ///< Of a detached job's folder. The first line of the text is its name.
     refusal,  ///< The text says why. The agent ends, with its ranks.
@@ -31,12 +33,15 @@ struct Message {
     start,        ///< `process` counts from 1, `stream` the resumes. `number` is its window.
     kill,         ///< That process.
     signal,       ///< `number` goes to all of the agent's ranks.
-    move,         ///< The text is a line for `bootstrap::Moves`.
-    room,         ///< So many bytes of that stream have been printed.
+    move,         ///< The text is for `bootstrap::Moves`, and follows `number` bytes.
+    keeper,       ///< The text is its address.
+    room,         ///< So many bytes of that stream have been printed. 0: its end has.
     receipt,      ///< `number` says whether all of the rank's output has been written.
     flush,        ///< The agent sends what its ranks have written so far, and then repeats this.
     start_agent,  ///< In the place `rank`, as the attempt `process`.
     over,         ///< The job has ended with the status `number`.
+    record,       ///< The text is a `Record` of the ledger.
+    copy,         ///< Of the `OutputFile` of `process` and `stream`, at the offset `number`.
 
     // From an agent.
     output,     ///< Of that process and stream. An empty text ends it.
@@ -44,6 +49,9 @@ struct Message {
     ended,      ///< `number` is the exit code, `stream` the signal, and the text has its notes.
     unreached,  ///< The command for `start_agent` has ended.
     leaving,    ///< The agent has been told to end, and starts no more processes.
+    recorded,   ///< The text is its ledger's `Position`. `number` is 1 if that lacks the record.
+    copied,     ///< That file now has `number` bytes.
+    resigned,   ///< It votes no more.
   };
 
   Kind kind = Kind::pulse;
@@ -107,7 +115,7 @@ class Link {
   /// From now on it uses this one, and repeats what has not been confirmed.
   void attach(std::shared_ptr<Carrier> carrier);
   void send(Message message);
-  void send_pulse();
+  void send_pulse(std::uint64_t number = 0);
   /// Whether the message is the next, and so is to be acted on. A gap closes the carrier.
   bool accept(const Message& message);
 

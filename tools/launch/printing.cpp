@@ -13,9 +13,6 @@
 namespace landfall::launch {
 namespace {
 
-/// A longer line is broken, so that a rank that never ends one cannot fill our memory.
-constexpr std::size_t longest_line_bytes = 1 << 20;
-
 bool same_file(int one, int other) {
   struct stat first {};
   struct stat second {};

@@ -11,6 +11,9 @@
 
 namespace landfall::launch {
 
+/// A longer line is broken, so that a rank that never ends one cannot fill our memory.
+inline constexpr std::size_t longest_line_bytes = 1 << 20;
+
 /// Writes `text` so that no relayed line lands inside it.
 void print_whole(std::FILE* destination, std::string_view text);
 /// Whether all that has been printed there has been taken, and is on the disk if that is a file.

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
-#include <deque>
 #include <optional>
 #include <stdexcept>
+#include <tuple>
 #include <utility>
+#include <vector>
 
 #include "landfall/types.hpp"
 
@@ -26,6 +28,8 @@ struct Recovery {
   [[nodiscard]] std::chrono::seconds replacement_time() const {
     return std::chrono::seconds(replaces() ? 10 : 0);
   }
+
+  static auto fields(auto& m) { return std::tie(m.restarts, m.spare_hosts, m.min_ranks); }
 };
 
 /// Limits the rate of restarts. Each is given back an hour later, but in a job that commits only
@@ -40,13 +44,14 @@ class RestartBudget {
     std::optional<std::uint64_t> commit{};
 
     bool operator==(const Progress&) const = default;
+    static auto fields(auto& m) { return std::tie(m.stages, m.commit); }
   };
 
   explicit RestartBudget(unsigned most) : most_(most) {}
 
   [[nodiscard]] unsigned left() const { return most_ - static_cast<unsigned>(spent_.size()); }
   void spend() {
-    spent_.emplace_back(now_, progress_);
+    spent_.push_back({now_, progress_});
     ++spent_in_view_;
   }
   /// For a resume, which takes their place. The view is that of the last `refresh`.
@@ -58,18 +63,29 @@ class RestartBudget {
       spent_in_view_ = 0;
     now_ = now;
     progress_ = progress;
-    while (!spent_.empty() && now - spent_.front().first >= period &&
-           (!progress.commit || progress != spent_.front().second))
-      spent_.pop_front();
+    const auto is_kept = [&](const Spent& each) {
+      return now - each.at < period || (progress.commit && progress == each.progress);
+    };
+    spent_.erase(spent_.begin(), std::ranges::find_if(spent_, is_kept));
   }
 
+  /// What a supervisor hands on.
+  static auto fields(auto& m) { return std::tie(m.progress_.stages, m.view_, m.spent_in_view_, m.spent_); }
+
  private:
+  struct Spent {
+    Clock::time_point at{};
+    Progress progress{};
+
+    static auto fields(auto& m) { return std::tie(m.at, m.progress); }
+  };
+
   unsigned most_;
   Clock::time_point now_{};
   Progress progress_;
   std::uint64_t view_ = 0;
   unsigned spent_in_view_ = 0;
-  std::deque<std::pair<Clock::time_point, Progress>> spent_;
+  std::vector<Spent> spent_;
 };
 
 }  // namespace landfall::launch

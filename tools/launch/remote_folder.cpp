@@ -1,16 +1,21 @@
 #include "launch/remote_folder.hpp"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <thread>
 
 #include "bootstrap/background.hpp"
+#include "bootstrap/text.hpp"
 #include "launch/job_id.hpp"
+#include "launch/succession.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -18,9 +23,11 @@ namespace {
 constexpr const char* hosts_name = files_of_remote_job[0];
 constexpr const char* ports_name = files_of_remote_job[1];
 constexpr const char* secret_name = files_of_remote_job[2];
-constexpr const char* launch_name = files_of_remote_job[3];
+constexpr const char* launch_name = files_of_remote_job[4];
+constexpr const char* agents_name = files_of_remote_job[3];
 
 constexpr std::chrono::milliseconds mending_period{500};
+constexpr std::chrono::seconds time_for_a_takeover{10};
 
 ino_t inode_of(const std::string& path) {
   struct stat status {};
@@ -28,12 +35,65 @@ ino_t inode_of(const std::string& path) {
   return status.st_ino;
 }
 
+/// The user's id for the job, the agents' port, and then their hosts, one to a line.
+std::string list_agents(const AgentSetup& setup) {
+  return fmt::format("{}\n{}\n{}", absl::Base64Escape(setup.job_id), setup.agents_port,
+                     fmt::join(setup.names, "\n"));
+}
+
+std::optional<Carrier> call(const Office& office, const wire::Secret& key) {
+  bootstrap::Resolver resolver;
+  bootstrap::Listing listing;
+  for (int looks = 0; (listing = resolver.look_up(office.host)).is_pending && looks < 200; ++looks)
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  for (wire::Endpoint& at : listing.endpoints) at.port = office.port;
+  std::optional<Carrier> carrier;
+  bootstrap::RpcLoop rpc(key);
+  rpc.call(listing.endpoints, {{.purpose = wire::Purpose::log}}, pulse_period,
+           [&](bootstrap::Outcome& outcome) {
+             if (outcome.socket) carrier.emplace(std::move(*outcome.socket));
+           });
+  rpc.finish_calls();
+  return carrier;
+}
+
+/// A copy of the folder names the keeper and the ranks of its own time.
+void bring_up_to_date(const bootstrap::PrivateFolder& folder) {
+  for (const auto end = Clock::now() + time_for_a_takeover; Clock::now() < end;) {
+    std::optional<Carrier> supervisor = call_supervisor(folder.path());
+    if (!supervisor) return;
+    supervisor->send({.kind = Message::Kind::file});
+    bool has_all = false;
+    for (int looks = 0; !has_all && !supervisor->is_closed() && looks < 500; ++looks) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(2));
+      supervisor->work([&](const Message& file) {
+        const auto [name, text] = split_file(file.text);
+        if (!name.empty() && folder.read(name) != text) folder.write(name, text);
+        has_all |= name == launch_name;
+      });
+    }
+    if (has_all) return;
+  }
+}
+
 }  // namespace
+
+std::pair<std::string, std::string> split_file(const std::string& text) {
+  std::pair<std::string, std::string> file = absl::StrSplit(text, absl::MaxSplits('\n', 1));
+  if (std::ranges::count(files_of_remote_job, file.first) == 0) return {};
+  return file;
+}
 
 class RemoteFolder::Mender {
  public:
-  explicit Mender(bootstrap::PrivateFolder folder)
-      : folder_(std::move(folder)), inode_(inode_of(folder_.path())) {}
+  /// The folder of a lasting job may yet be made by this host's agent.
+  Mender(bootstrap::PrivateFolder folder, bool is_lasting)
+      : folder_(std::move(folder)), inode_(inode_of(folder_.path())), is_lasting_(is_lasting) {}
+
+  std::map<std::string, std::string> files() {
+    const std::scoped_lock lock(mutex_);
+    return files_;
+  }
 
   void keep(const char* name, const std::string& text) {
     const std::scoped_lock lock(mutex_);
@@ -41,18 +101,18 @@ class RemoteFolder::Mender {
   }
 
   /// It takes two looks, so that nothing is written to a folder in the middle of its removal.
-  void look() try {
-    const bool is_due = std::exchange(was_damaged_, false);
-    std::unique_lock lock(mutex_);
-    const auto files = files_;
-    lock.unlock();
+  void look(bool is_due = false) try {
+    is_due |= std::exchange(was_damaged_, false);
+    const auto files = this->files();
     // The user may have removed the folder, and started another job there.
     const bool is_ours =
-        inode_of(folder_.path()) == inode_ || folder_.read(launch_name) == files.at(launch_name);
+        inode_of(folder_.path()) == inode_ || folder_.read(launch_name) == files.at(launch_name) ||
+        (is_lasting_ && folder_.names().empty());
+    if (is_ours) inode_ = inode_of(folder_.path());
     if (!is_ours || folder_.has("token")) return;
-    for (const auto& [name, text] : files) {
-      if (folder_.read(name) == text) continue;
-      if (is_due) folder_.write(name, text);
+    for (const char* const name : files_of_remote_job) {
+      if (!files.contains(name) || folder_.read(name) == files.at(name)) continue;
+      if (is_due) folder_.write(name, files.at(name));
       was_damaged_ = !is_due;
     }
   } catch (const Exception&) {  // NOLINT(bugprone-empty-catch): the next look tries again.
@@ -61,22 +121,34 @@ class RemoteFolder::Mender {
  private:
   bootstrap::PrivateFolder folder_;
   ino_t inode_;
+  bool is_lasting_;
   bool was_damaged_ = false;
   std::mutex mutex_;
   std::map<std::string, std::string> files_;
 };
 
 RemoteFolder::RemoteFolder(const std::string& path, std::vector<HostSlot> slots,
-                           const std::string& secret)
-    : folder_(path), listed_(std::move(slots)) {
-  folder_.claim();
-  mender_ = std::make_shared<Mender>(folder_);
-  for (const auto& [name, text] :
-       {std::pair(hosts_name, as_hosts_file(listed_)),
-        std::pair(ports_name, variable("LANDFALL_PORTS")), std::pair(secret_name, secret)}) {
-    folder_.write(name, text);
-    mender_->keep(name, text);
-  }
+                           const AgentSetup& setup)
+    : folder_(path), is_lasting_(setup.is_lasting()), listed_(std::move(slots)) {
+  if (!is_lasting_) folder_.claim();
+  mender_ = std::make_shared<Mender>(folder_, is_lasting_);
+  write(hosts_name, as_hosts_file(listed_));
+  write(ports_name, setup.variables.contains("LANDFALL_PORTS") ? setup.variables.at("LANDFALL_PORTS") : "");
+  write(secret_name, setup.secret);
+  if (is_lasting_) write(agents_name, list_agents(setup));
+}
+
+/// A lasting job must not depend on the folder's server, so it leaves the writing to the mender.
+void RemoteFolder::write(const char* name, const std::string& text) {
+  mender_->keep(name, text);
+  if (!is_lasting_) folder_.write(name, text);
+}
+
+void RemoteFolder::answer(Carrier& caller, const Message& request) const {
+  const auto files = mender_->files();
+  if (request.kind != Message::Kind::file || !files.contains(launch_name)) return;
+  for (const char* name : {hosts_name, agents_name, launch_name})
+    caller.send({.kind = Message::Kind::file, .text = name + ('\n' + files.at(name))});
 }
 
 RemoteFolder::~RemoteFolder() {
@@ -89,10 +161,10 @@ std::string RemoteFolder::secret_file() const { return folder_.path() + '/' + se
 
 void RemoteFolder::name_job(const std::string& keeper, const std::string& id) {
   const std::string text = fmt::format("{}\n{}\n{}", listed_.size(), keeper, id);
-  folder_.write(launch_name, text);
-  mender_->keep(launch_name, text);
+  write(launch_name, text);
   mending_ = bootstrap::in_background(
-      "mend the job folder", {}, [mender = mender_, end = end_.get_future()] {
+      "mend the job folder", {}, [mender = mender_, end = end_.get_future(), is_new = is_lasting_] {
+        if (is_new) mender->look(/*is_due=*/true);
         while (end.wait_for(mending_period) != std::future_status::ready) mender->look();
       });
 }
@@ -117,9 +189,37 @@ void RemoteFolder::follow(const membership::Roster& roster, std::span<const Host
 } catch (const Exception&) {  // NOLINT(bugprone-empty-catch): the job does not need the list.
 }
 
+std::optional<Carrier> call_supervisor(const std::string& path) {
+  const bootstrap::PrivateFolder folder(path);
+  const std::vector<std::string> lines = absl::StrSplit(folder.read(agents_name).value_or(""), '\n');
+  AgentSetup setup;
+  const auto port = lines.size() > 2 ? bootstrap::parse_number<std::uint16_t>(lines[1]) : std::nullopt;
+  if (!port || !absl::Base64Unescape(lines[0], &setup.job_id)) return std::nullopt;
+  setup.secret = folder.read(secret_name).value_or("");
+  const std::vector<std::string> hosts(lines.begin() + 2, lines.end());
+  const Clock::time_point end = Clock::now() + time_for_a_takeover;
+  for (unsigned attempt = 0; attempt * hosts_in_an_attempt < hosts.size() && Clock::now() < end;) {
+    const std::optional<Answer> answer = find_office(setup.key(), hosts, *port, attempt);
+    if (!answer) {
+      ++attempt;
+    } else if (std::optional<Carrier> carrier = call(answer->office, setup.key())) {
+      return carrier;
+    } else {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    }
+  }
+  return std::nullopt;
+}
+
+std::string address_of(const std::string& host, std::uint16_t port) {
+  const std::string name = host.find(':') == std::string::npos ? host : '[' + host + ']';
+  return port == 0 ? name : fmt::format("{}:{}", name, port);
+}
+
 void find_remote_job(Options& job) {
   const std::filesystem::path path = job.job_dir;
   const bootstrap::PrivateFolder folder(path);
+  bring_up_to_date(folder);
   const auto text = folder.read(launch_name);
   if (!text) return;
   const std::vector<std::string> lines = absl::StrSplit(*text, absl::MaxSplits('\n', 2));
@@ -138,8 +238,7 @@ void find_remote_job(Options& job) {
 std::string as_hosts_file(std::span<const HostSlot> slots) {
   std::string text;
   for (const HostSlot& slot : slots) {
-    text += slot.host.find(':') == std::string::npos ? slot.host : '[' + slot.host + ']';
-    text += slot.port == 0 ? " slots=1" : fmt::format(":{} slots=1", slot.port);
+    text += address_of(slot.host, slot.port) + " slots=1";
     // A table may name a rack in any way, and only the difference between two names counts.
     if (!slot.rack.empty()) text += fmt::format(" rack={:x}", bootstrap::hash_of_stage(slot.rack));
     text += '\n';

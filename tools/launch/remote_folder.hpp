@@ -3,6 +3,7 @@
 #include <array>
 #include <future>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -10,18 +11,23 @@
 #include "bootstrap/directory/private_folder.hpp"
 #include "landfall/hosts.hpp"
 #include "landfall/options.hpp"
+#include "launch/agent_setup.hpp"
+#include "launch/link.hpp"
 #include "membership/job.hpp"
 
 namespace landfall::launch {
 
-/// The last has the size, the keeper and the id, one to a line.
-inline constexpr std::array files_of_remote_job{"hosts", "ports", "secret", "remote-launch"};
+/// Only a lasting job has the fourth. The last has the size, the keeper and the id, one to a line.
+inline constexpr std::array files_of_remote_job{"hosts", "ports", "secret", "agent-hosts", "remote-launch"};
 
-/// The folder, on the launcher's host, by which commands find a job that runs on other hosts.
+/// The name and the text in a `file` message. Empty if it is none of those.
+std::pair<std::string, std::string> split_file(const std::string& text);
+
+/// The folder, on the supervisor's host, by which commands find a job that runs on other hosts.
 class RemoteFolder {
  public:
   /// `slots` has one for each rank.
-  RemoteFolder(const std::string& path, std::vector<HostSlot> slots, const std::string& secret);
+  RemoteFolder(const std::string& path, std::vector<HostSlot> slots, const AgentSetup& setup);
   RemoteFolder(const RemoteFolder&) = delete;
   RemoteFolder& operator=(const RemoteFolder&) = delete;
   ~RemoteFolder();
@@ -31,17 +37,29 @@ class RemoteFolder {
   void name_job(const std::string& keeper, const std::string& id);
   /// Lists each rank with the host that `slots` now gives it, and the port that it has taken.
   void follow(const membership::Roster& roster, std::span<const HostSlot> slots);
+  /// Sends the files to a command whose copy may be from an earlier supervisor. Any thread may.
+  void answer(Carrier& caller, const Message& request) const;
 
  private:
   class Mender;
 
+  void write(const char* name, const std::string& text);
+
   bootstrap::PrivateFolder folder_;
+  bool is_lasting_;
   std::vector<HostSlot> listed_;
   std::future<void> last_write_;
   std::shared_ptr<Mender> mender_;
   std::promise<void> end_;
   std::future<void> mending_;
 };
+
+/// A connection to the present supervisor of the lasting job that has this folder. Empty if the job
+/// is of another kind, or none of its agents answers. It outwaits a takeover.
+std::optional<Carrier> call_supervisor(const std::string& folder);
+
+/// Such as "node1:24598".
+std::string address_of(const std::string& host, std::uint16_t port);
 
 /// If `job.job_dir` is such a folder, sets the options that lead to the job.
 void find_remote_job(Options& job);

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <deque>
 #include <thread>
 
 #include "bootstrap/directory/resolver.hpp"
@@ -14,8 +13,10 @@
 #include "launch/agent.hpp"
 #include "launch/guardian.hpp"
 #include "launch/job_id.hpp"
+#include "launch/lasting_job.hpp"
 #include "launch/remote_folder.hpp"
 #include "launch/remote_ranks.hpp"
+#include "launch/succession.hpp"
 #include "launch/supervisor.hpp"
 #include "launch/system.hpp"
 #include "membership/keeper_line.hpp"
@@ -25,6 +26,8 @@ namespace {
 
 /// Just below those of the ranks.
 constexpr std::uint16_t usual_keeper_port = 24'598;
+/// Those of a detached job lie below the ranks' and those that the kernel gives out.
+constexpr std::uint16_t first_agents_port = 20'000;
 /// Each ssh process takes a few megabytes, and each of their handshakes some CPU.
 constexpr std::size_t most_agents_without_a_tree = 256;
 constexpr unsigned usual_fan_out = 32;
@@ -42,9 +45,9 @@ Rank size_of(const RemoteJobSpec& spec, std::size_t slots) {
 }
 
 /// Takes all slots of the last hosts out of the list.
-std::deque<HostSlot> take_spares(std::vector<HostSlot>& slots, unsigned hosts,
+std::vector<HostSlot> take_spares(std::vector<HostSlot>& slots, unsigned hosts,
                                  const std::string& source) {
-  std::deque<HostSlot> spares;
+  std::vector<HostSlot> spares;
   for (unsigned taken = 0; taken < hosts && !slots.empty(); ++taken) {
     const auto own = std::stable_partition(
         slots.begin(), slots.end(),
@@ -94,7 +97,7 @@ struct Layout {
     setup.hosts = bootstrap::read_file(spec.hosts_file, "hosts file");
     const std::vector<HostSlot> listed = parse_hosts(setup.hosts, spec.hosts_file);
     std::vector<HostSlot> slots = listed;
-    const std::deque<HostSlot> spare_slots =
+    const std::vector<HostSlot> spare_slots =
         take_spares(slots, recovery.spare_hosts, spec.hosts_file);
     // The ranks number the slots in the order of the file.
     if (!std::equal(slots.begin(), slots.end(), listed.begin())) setup.hosts = as_hosts_file(slots);
@@ -104,12 +107,12 @@ struct Layout {
     if (spec.scales_restarts) recovery.restarts = std::max(recovery.restarts, size / 10);
     check_loopback(slots, spec.hosts_file);
 
-    std::map<std::string, Agents::Place> places;
+    std::map<std::string, Place> places;
     const auto berth_for = [&](const HostSlot& slot) {
       const std::string& login = slot.login.empty() ? slot.host : slot.login;
       const auto [place, is_new] = places.try_emplace(login);
       if (is_new || !shares_agents) {
-        place->second = static_cast<Agents::Place>(hosts.size());
+        place->second = static_cast<Place>(hosts.size());
         hosts.push_back(slot.host);
         setup.logins.push_back(login);
       }
@@ -132,10 +135,25 @@ struct Layout {
       called_at += to_string(wire::Endpoint{at.address, /*port=*/1}) + ',';
   }
 
+  /// See launch/lasting_job.hpp.
+  void make_lasting(const RemoteJobSpec& spec, const std::string& job_dir) {
+    setup.names = hosts;
+    setup.keeper_port = spec.keeper_port;
+    setup.agents_port = spec.keeper_port != 0
+                            ? spec.keeper_port - 1
+                            : first_agents_port + bootstrap::random_value<std::uint16_t>() % 4000;
+    setup.job_dir = job_dir.empty() ? "" : std::filesystem::absolute(job_dir);
+  }
+
+  int found(const RemoteJobSpec& spec, unsigned fan_out) {
+    const bool needs_a_join = must_be_joined(static_cast<Rank>(berths.size()), spec.environment);
+    return found_lasting_job(std::move(setup), {recovery, berths, spares, fan_out, needs_a_join});
+  }
+
   Recovery recovery;
   AgentSetup setup;
   std::vector<Berth> berths;
-  std::deque<Berth> spares;
+  std::vector<Berth> spares;
   std::vector<std::string> hosts;  ///< By place.
 };
 
@@ -146,9 +164,9 @@ int supervise_agents(const RemoteJobSpec& spec, Layout layout, unsigned fan_out)
   raise_descriptor_limit();
   const Guardian guardian(spec.job_dir);
   RemoteRanks ranks(
-      {layout.setup, static_cast<Agents::Place>(layout.hosts.size()), fan_out, guardian.registry()},
+      {layout.setup, static_cast<Place>(layout.hosts.size()), fan_out, guardian.registry()},
       layout.berths, layout.spares);
-  RemoteFolder folder(guardian.job_dir(), ranks.slots(), layout.setup.secret);
+  RemoteFolder folder(guardian.job_dir(), ranks.slots(), layout.setup);
   LaunchLog log({.secret_file = folder.secret_file(), .job_id = id},
                 {.port = spec.keeper_port,
                  .replacement_time = recovery.replacement_time(),
@@ -171,16 +189,16 @@ int supervise_agents(const RemoteJobSpec& spec, Layout layout, unsigned fan_out)
 
 /// By this host's own name if the file has that, which spares the name server a question for each
 /// line from each host.
-Agents::Place own_place(const Layout& layout, const std::string& given, const std::string& source) {
+Place own_place(const Layout& layout, const std::string& given, const std::string& source) {
   const std::string name = absl::AsciiStrToLower(given.empty() ? own_host() : given);
   const std::vector<std::string>& hosts = layout.hosts;
   for (const std::string& each : {name, given.empty() ? name.substr(0, name.find('.')) : name}) {
     if (const auto found = std::ranges::find(hosts, each); found != hosts.end())
-      return static_cast<Agents::Place>(found - hosts.begin());
+      return static_cast<Place>(found - hosts.begin());
   }
   const bootstrap::Interfaces interfaces;
-  std::vector<Agents::Place> places;
-  for (Agents::Place place = 0; given.empty() && place < hosts.size(); ++place) {
+  std::vector<Place> places;
+  for (Place place = 0; given.empty() && place < hosts.size(); ++place) {
     const auto is_here = [&](const wire::Endpoint& at) { return interfaces.owns(at.address); };
     if (std::ranges::any_of(addresses_of(hosts[place]), is_here)) places.push_back(place);
   }
@@ -224,10 +242,17 @@ int run_remote_job(const RemoteJobSpec& spec, const Reach& reach) {
   Layout layout(spec, reach.shares_agents);
   layout.setup.remote_start = reach.remote_start;
   layout.setup.program = this_program();
-  if (reach.is_on_first_host && reach.shares_agents) layout.setup.logins.front().clear();
   const bool is_large = reach.shares_agents && layout.hosts.size() > most_agents_without_a_tree;
-  return supervise_agents(spec, std::move(layout),
-                          reach.fan_out.value_or(is_large ? usual_fan_out : 0));
+  const unsigned fan_out = reach.fan_out.value_or(is_large ? usual_fan_out : 0);
+  if (!reach.detached_in.empty() && reach.shares_agents) {
+    if (layout.recovery.is_on()) {
+      layout.make_lasting(spec, reach.detached_in);
+      layout.setup.record = contents_of(std::filesystem::path(reach.detached_in) / record_file);
+      return layout.found(spec, fan_out);
+    }
+    layout.setup.logins.front().clear();
+  }
+  return supervise_agents(spec, std::move(layout), fan_out);
 }
 
 int run_as_listed_agent(const RemoteJobSpec& given, const std::string& host) {
@@ -241,14 +266,19 @@ int run_as_listed_agent(const RemoteJobSpec& given, const std::string& host) {
   Layout layout(spec, /*shares_agents=*/true);
   AgentSetup& setup = layout.setup;
   setup.place = own_place(layout, host, spec.hosts_file);
-  setup.logins = {""};
-  if (setup.place == 0) return supervise_agents(spec, std::move(layout), /*fan_out=*/0);
-  const std::string& first = layout.hosts.front();
-  setup.supervisor = {first};
-  const std::string keeper = as_hosts_file(std::array{HostSlot{first, spec.keeper_port}});
-  setup.variables["LANDFALL_KEEPER"] =
-      keeper.substr(0, keeper.find(' ')) +
-      std::string(layout.recovery.is_on() ? "" : membership::or_no_keeper);
+  setup.supervisor = {layout.hosts.front()};
+  if (layout.recovery.is_on()) {
+    setup.logins.clear();
+    layout.make_lasting(spec, spec.job_dir);
+    // The first host may be coming back to a job that has gone on without it.
+    if (setup.place == 0 && !find_office(setup.key(), setup.names, setup.agents_port))
+      return layout.found(spec, /*fan_out=*/0);
+  } else {
+    setup.logins = {""};
+    if (setup.place == 0) return supervise_agents(spec, std::move(layout), /*fan_out=*/0);
+    setup.variables["LANDFALL_KEEPER"] =
+        address_of(layout.hosts.front(), spec.keeper_port) + std::string(membership::or_no_keeper);
+  }
   return serve_as_agent(std::move(setup));
 }
 

@@ -30,7 +30,8 @@ struct Reach {
   bool shares_agents = true;  ///< Otherwise each rank has one of its own.
   /// As in `Agents::Plan`. Empty: a tree only for a large job.
   std::optional<unsigned> fan_out{};
-  bool is_on_first_host = false;  ///< The launcher then needs no ssh for that one.
+  /// The folder of a detached job. Its launcher is on the first host, and needs no ssh for that.
+  std::string detached_in{};
 };
 
 /// `environment`, and each LANDFALL_* variable of this process that is an option.
@@ -43,8 +44,8 @@ Command default_remote_start();
 /// LANDFALL_SECRET_FILE, or else a new one.
 int run_remote_job(const RemoteJobSpec& spec, const Reach& reach);
 
-/// For a job whose agents the user starts, all alike. That of the first host also supervises the
-/// job. `host` is this one's name in the file, or empty to find that by its addresses.
+/// For a job whose agents the user starts, all alike. That of the first host also begins to
+/// supervise the job. `host` is this one's name in the file, or empty to find that by its addresses.
 int run_as_listed_agent(const RemoteJobSpec& spec, const std::string& host);
 
 }  // namespace landfall::launch

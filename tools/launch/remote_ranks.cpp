@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <future>
 
 #include "launch/remote_folder.hpp"
 
@@ -24,33 +25,111 @@ constexpr std::chrono::seconds time_to_leave{2};
 }  // namespace
 
 RemoteRanks::RemoteRanks(Agents::Plan plan, const std::vector<Berth>& berths,
-                         std::deque<Berth> spares)
+                         std::vector<Berth> spares)
     : spares_(std::move(spares)),
       hosts_(plan.places),
       agents_(std::move(plan),
-              {.on_link =
-                   [this](Place place) {
-                     hosts_[place].is_leaving = false;
-                     if (!moves_.empty()) agents_.send(place, {.kind = Kind::move, .text = moves_});
-                   },
+              {.on_link = std::bind_front(&RemoteRanks::begin_link, this),
                .on_message = std::bind_front(&RemoteRanks::take, this),
                .on_loss = std::bind_front(&RemoteRanks::lose, this),
                .on_text =
                    [this](Place place, std::size_t stream, std::string_view line) {
                      printers_.at(stream).print(fmt::format("{}{}\n", hosts_[place].label, line));
-                   }}) {
+                   },
+               .on_request = std::ref(on_request)}) {
   for (const Berth& berth : berths) ranks_.push_back({berth});
 }
 
+void RemoteRanks::begin_link(Place place) {
+  hosts_[place].is_leaving = hosts_[place].has_resigned = false;
+  if (!moves_.empty()) agents_.send(place, {.kind = Kind::move, .text = moves_});
+  if (!keeper_.empty()) agents_.send(place, {.kind = Kind::keeper, .text = keeper_});
+}
+
+Council& RemoteRanks::take_over(Ledger ledger) {
+  recall({ledger.pages()});
+  Council& council =
+      council_.emplace(agents_, std::move(ledger), std::bind_front(&RemoteRanks::hand_over, this));
+  if (agents_.setup().is_detached()) copies_.emplace(agents_, council.ledger());
+  return council;
+}
+
+/// Agents send the next supervisor what this one has not confirmed as printed.
+void RemoteRanks::hand_over() {
+  is_handing_over_ = true;
+  drain_printers();
+  agents_.await_confirmations();
+}
+
+void RemoteRanks::recall(const Notebook& kept) {
+  kept.get("spares", spares_);
+  kept.get("resumes", resumes_);
+  for (std::string line; kept.get(page_of("moves after", moves_.size()), line);) moves_ += line;
+  agents_.recall(kept);
+  for (Rank rank = 0; rank < size(); ++rank) {
+    State& state = ranks_[rank];
+    if (!kept.get(page_of("rank", rank), state) || state.process == 0 || state.ending) continue;
+    if (!state.is_killed || agents_.is_present(state.berth.place))
+      send_start(rank, /*may_reboot=*/true);
+    if (state.is_killed) agents_.send(state.berth.place, {Kind::kill, rank, state.process});
+  }
+}
+
+std::vector<Council::Stake> RemoteRanks::remember(Notebook& notebook) const {
+  notebook.put("spares", spares_);
+  notebook.put("resumes", resumes_);
+  // A page is sent whole whenever it changes.
+  for (std::size_t at = 0, end = 0; at < moves_.size(); at = end) {
+    end = moves_.find('\n', at) + 1;
+    notebook.put(page_of("moves after", at), moves_.substr(at, end - at));
+  }
+  std::vector<Council::Stake> stakes(hosts_.size());
+  for (Place place = 0; place < hosts_.size(); ++place)
+    stakes[place].is_going = hosts_[place].is_leaving;
+  for (Rank rank = 0; rank < size(); ++rank) {
+    notebook.put(page_of("rank", rank), ranks_[rank]);
+    stakes[ranks_[rank].berth.place].ranks += ranks_[rank].is_killed ? 0 : 1;
+  }
+  return stakes;
+}
+
+bool RemoteRanks::save(Notebook notebook) {
+  return council_.value().save(std::move(notebook), std::bind_front(&RemoteRanks::remember, this));
+}
+
+void RemoteRanks::name_keeper(const std::string& address) {
+  const std::scoped_lock lock(agents_.mutex());
+  keeper_ = address;
+  agents_.send_to_all({.kind = Kind::keeper, .text = address});
+}
+
+void RemoteRanks::after_copying(std::function<void()> then) {
+  copies_ ? copies_->after_copying(std::move(then)) : then();
+}
+
+void RemoteRanks::drain_printers() {
+  for (Printer& printer : printers_) printer.drain();
+  if (!copies_) return;
+  std::promise<void> copied;
+  std::unique_lock lock(agents_.mutex());
+  copies_->after_copying([&] { copied.set_value(); }, /*is_final=*/true);
+  lock.unlock();
+  copied.get_future().wait();
+  lock.lock();
+}
+
 int RemoteRanks::conclude(int status) {
+  if (council_) drain_printers();
   // Agents that others have started exit with this status, so it must not change afterwards.
-  if (status == 0 && !agents_.starts_agent_in(static_cast<Place>(hosts_.size() - 1))) {
+  if (status == 0 && (council_ || !agents_.starts_agent_in(static_cast<Place>(hosts_.size() - 1)))) {
     for (Printer& printer : printers_) printer.drain();
     if (std::ferror(stdout) != 0 || std::ferror(stderr) != 0) {
       printers_[1].say("not all of the output could be written");
       status = EXIT_FAILURE;
     }
   }
+  if (council_) council_->close();
+  if (const std::scoped_lock lock(agents_.mutex()); copies_) copies_->send_status(status);
   return agents_.conclude(status, printers_[1]);
 }
 
@@ -69,20 +148,29 @@ void RemoteRanks::restart(Rank rank) {
   const bool may_reboot = host.is_leaving;
   if (may_reboot && agents_.is_present(place))
     agents_.give_up(place, {no_connection}, "it has been told to end");
+  agents_.summon(place, may_reboot);
+  state = {.berth = state.berth, .process = state.process + 1, .resumes = resumes_};
+  excuse(rank);
+  send_start(rank, may_reboot);
+}
+
+void RemoteRanks::send_start(Rank rank, bool may_reboot) {
+  const State& state = ranks_[rank];
+  Host& host = hosts_[state.berth.place];
   if (host.running.empty()) host.label = fmt::format("[{}] ", rank);
   host.name = state.berth.slot.host;
-  agents_.summon(place, may_reboot);
-  state = {state.berth, state.process + 1};
+  agents_.summon(state.berth.place, may_reboot);
   host.running.insert(rank);
-  excuse(rank);
-  agents_.send(place, {Kind::start, rank, state.process, resumes_, window_for(size())});
+  agents_.send(state.berth.place, {Kind::start, rank, state.process, state.resumes, window_for(size())});
 }
 
 std::optional<Ending> RemoteRanks::ending_of(Rank rank) {
   const std::scoped_lock lock(agents_.mutex());
   // A restart gives up a leaving agent, which should first report the ends of its other ranks.
+  // And it may have to hand over, or to resign.
   const Host& host = hosts_[ranks_[rank].berth.place];
-  if (host.is_leaving && !host.running.empty() && Clock::now() < host.left_at + time_to_leave)
+  const bool has_more_to_say = !host.running.empty() || (council_ && !host.has_resigned);
+  if (host.is_leaving && has_more_to_say && Clock::now() < host.left_at + time_to_leave)
     return std::nullopt;
   return ranks_[rank].ending;
 }
@@ -96,6 +184,7 @@ std::optional<std::chrono::milliseconds> RemoteRanks::stop_of(Rank rank) {
 void RemoteRanks::kill(Rank rank) {
   const std::scoped_lock lock(agents_.mutex());
   excuse(rank);
+  ranks_[rank].is_killed = true;
   agents_.send(ranks_[rank].berth.place, {Kind::kill, rank, ranks_[rank].process});
 }
 
@@ -154,8 +243,8 @@ std::optional<std::string> RemoteRanks::move(Rank rank, bool is_host_lost) {
   berth = *spare;
   spares_.erase(spare);
   const std::string line = fmt::format("{} {}", rank, as_hosts_file({&berth.slot, 1}));
+  agents_.send_to_all({.kind = Kind::move, .number = moves_.size(), .text = line});
   moves_ += line;
-  agents_.send_to_all({.kind = Kind::move, .text = line});
   return berth.slot.host;
 }
 
@@ -183,24 +272,46 @@ void RemoteRanks::take(Place place, const Message& message) {
   Host& host = hosts_[place];
   if (message.kind == Kind::leaving && !std::exchange(host.is_leaving, true))
     host.left_at = Clock::now();
-  if (message.kind == Kind::output && message.stream < printers_.size()) print(place, message);
+  if (message.kind == Kind::output && message.stream < printers_.size() && !is_handing_over_)
+    print(place, message);
   if (message.kind == Kind::flush) {
     for (auto& [view, flush] : flushes_) {
       if (flush.number > message.number) continue;
       for (const Rank rank : host.running) flush.awaited.erase(rank);
     }
   }
-  if (!host.running.contains(message.rank) || ranks_[message.rank].process != message.process)
-    return;
-  if (message.kind == Kind::stopped) {
+  host.has_resigned |= message.kind == Kind::resigned;
+  if (!host.running.contains(message.rank) || ranks_[message.rank].process != message.process) {
+    // The order may have been lost with an earlier supervisor.
+    if (message.kind == Kind::stopped && council_)
+      agents_.send(place, {Kind::kill, message.rank, message.process});
+  } else if (message.kind == Kind::stopped) {
     ranks_[message.rank].stop.reset();
     if (message.number > 0) ranks_[message.rank].stop.emplace(message.number - 1);
   } else if (message.kind == Kind::ended) {
-    excuse(message.rank);
-    end({.rank = message.rank,
-         .exit = {static_cast<int>(message.number), static_cast<int>(message.stream)},
-         .notes = bootstrap::Notes::parse(message.text)});
+    take_end(place, message);
   }
+}
+
+void RemoteRanks::take_end(Place place, const Message& message) {
+  excuse(message.rank);
+  const Ending ending{.rank = message.rank,
+                      .exit = {static_cast<int>(message.number), static_cast<int>(message.stream)},
+                      .notes = bootstrap::Notes::parse(message.text)};
+  if (!council_ || !ending.exit.ok()) return end(ending);
+  // A success must not outlive this host while the rank's results do not.
+  hosts_[place].running.erase(ending.rank);
+  const auto enter = [this, ending, process = message.process] {
+    if (ranks_[ending.rank].process != process) return;
+    excuse(ending.rank);
+    end(ending);
+  };
+  printers_[0].print({}, [this, enter] {
+    printers_[1].print({}, [this, enter] {
+      const std::scoped_lock lock(agents_.mutex());
+      after_copying(enter);
+    });
+  });
 }
 
 void RemoteRanks::print(Place place, const Message& output) {
@@ -213,14 +324,17 @@ void RemoteRanks::print(Place place, const Message& output) {
   Message answer{Kind::room, output.rank, output.process, output.stream, output.text.size()};
   printers_.at(output.stream)
       .print(std::move(batch.text),
-             [this, place, answer, wants_receipt = batch.wants_receipt]() mutable {
+             [this, place, answer, wants_receipt = batch.wants_receipt] {
                const bool is_written =
                    wants_receipt && is_all_written(answer.stream == 0 ? stdout : stderr);
                const std::scoped_lock lock(agents_.mutex());
-               if (answer.number > 0) agents_.send(place, answer);
-               answer.kind = Kind::receipt;
-               answer.number = is_written ? 1 : 0;
-               if (wants_receipt) agents_.send(place, answer);
+               after_copying([=, this] {
+                 if (wants_receipt) {
+                   agents_.send(place, {Kind::receipt, answer.rank, answer.process, answer.stream,
+                                        is_written ? 1U : 0U});
+                 }
+                 agents_.send(place, answer);
+               });
              });
 }
 

@@ -48,10 +48,12 @@ class Supervisor {
         start_(supervision.start),
         log_(supervision.log),
         on_roster_(supervision.on_roster),
+        save_(supervision.save),
         recovery_(supervision.recovery),
         demands_{recovery_.min_ranks, supervision.must_be_joined},
         restarts_(recovery_.restarts) {
     if (log_ != nullptr) log_->while_waiting(std::bind_front(&Supervisor::wait_for_log, this));
+    if (save_) recall(supervision.kept);
   }
   Supervisor(const Supervisor&) = delete;
   Supervisor& operator=(const Supervisor&) = delete;
@@ -60,8 +62,9 @@ class Supervisor {
   }
 
   int run() {
-    const bool has_started_all = start_ranks();
+    if (!has_started_all_) has_started_all_ = start_ranks();
     for (collect_exits(); !live_.empty(); collect_exits()) {
+      remember();
       if (phase_ == Phase::reporting && only_stopped_ranks_remain()) escalate();
       if (Clock::now() >= next_look_for_stops_) end_stopped_ranks();
       const Clock::time_point wake_at =
@@ -69,18 +72,55 @@ class Supervisor {
       for (const int number : signals_.take(wake_at)) handle_signal(number);
       if (deadline_ && Clock::now() >= *deadline_) escalate();
     }
+    remember();
     const JobStatus status = status_of(endings_, history(), demands_);
     if (!status.reason.empty()) say(status.reason);
     if (failures_ > failures_named) {
       say(fmt::format("{} more ranks failed", failures_ - failures_named));
     }
-    return status.code == 0 && !has_started_all ? 128 + interrupted_by_ : status.code;
+    return status.code == 0 && !has_started_all_ ? 128 + interrupted_by_ : status.code;
   }
 
  private:
   enum class Phase : std::uint8_t { running, reporting, terminating, killing };
 
   void say(const std::string& message) { errors_.say(message); }
+
+  void recall(const Notebook& kept) {
+    const auto recall_set = [&](const char* name, std::set<Rank>& set) {
+      wire::RankSet ranks;
+      kept.get(name, ranks);
+      for (const Rank rank : ranks.ranks()) set.insert(rank);
+    };
+    recall_set("live", live_);
+    recall_set("left out", left_out_);
+    each_page([&](const char* name, auto& value) { kept.get(name, value); });
+    for (Ending end; kept.get(page_of("ending", endings_.size()), end);) endings_.push_back(end);
+    kept_endings_ = endings_.size();
+    if (phase_ != Phase::running) deadline_ = Clock::now() + time_to_terminate;
+  }
+
+  void each_page(auto visit) {
+    visit("has started", has_started_all_);
+    visit("phase", phase_);
+    visit("restarts", restarts_);
+    visit("resumed", resumes_);
+    visit("interrupted by", interrupted_by_);
+    visit("failures", failures_);
+    visit("in hand", in_hand_);
+    visit("retirements", log_->own_retirements());
+  }
+
+  void remember() {
+    if (!save_) return;
+    Notebook notebook;
+    notebook.put("live", wire::RankSet(std::vector(live_.begin(), live_.end())));
+    notebook.put("left out", wire::RankSet(std::vector(left_out_.begin(), left_out_.end())));
+    each_page([&](const char* name, const auto& value) { notebook.put(name, value); });
+    for (; kept_endings_ < endings_.size(); ++kept_endings_)
+      notebook.put(page_of("ending", kept_endings_), endings_[kept_endings_]);
+    if (!save_(std::move(notebook)) && interrupted_by_ == 0) interrupt(SIGTERM);
+  }
 
   [[nodiscard]] bool is_recovering() const {
     return phase_ == Phase::running && interrupted_by_ == 0;
@@ -174,19 +214,24 @@ class Supervisor {
     return ended.size() < live_.size() && Clock::now() - *waits_since_ < time_to_end_together;
   }
 
-  void collect_exits() {
+  void look_at_the_log(const std::vector<Ending>& ended) {
+    if (log_ != nullptr) log_->refresh();
+    restarts_.refresh(Clock::now() + to_calendar_, progress(), view_number());
+    if (phase_ < Phase::terminating) look_for_abort(ended);
+  }
+
+  /// False if it waits for more.
+  bool find_endings() {
     std::vector<Ending> ended;
     for (const Rank rank : live_) {
       if (const auto end = ranks_.ending_of(rank)) ended.push_back(*end);
     }
-    if (waits_for_more_ends(ended)) return;
+    if (waits_for_more_ends(ended)) return false;
     // Of ranks found dead together, one that a signal ended is the likelier cause.
     std::stable_partition(ended.begin(), ended.end(),
                           [](const Ending& end) { return end.exit.signal != 0; });
     // Only now, since an abort is entered before any rank exits for it.
-    if (log_ != nullptr) log_->refresh();
-    restarts_.refresh(Clock::now(), progress(), view_number());
-    if (phase_ < Phase::terminating) look_for_abort(ended);
+    look_at_the_log(ended);
     if (log_ != nullptr) {
       // The agent may still be heard on a host from which a restarted rank cannot reach the job.
       for (Ending& end : ended) {
@@ -194,6 +239,21 @@ class Supervisor {
       }
       if (phase_ == Phase::running) add_the_retired(ended);
       for (Ending& end : ended) end.locate_in(history());
+    }
+    in_hand_ = std::move(ended);
+    // The log is about to say less of them, and a successor would take that for all.
+    if (!in_hand_.empty()) remember();
+    return true;
+  }
+
+  void collect_exits() {
+    if (!in_hand_.empty()) {
+      look_at_the_log(in_hand_);
+    } else if (!find_endings()) {
+      return;
+    }
+    std::vector<Ending> ended = std::exchange(in_hand_, {});
+    if (log_ != nullptr) {
       enter_in_log(ended);
       if (can_resume(ended)) return resume(ended);
     }
@@ -450,7 +510,7 @@ class Supervisor {
       case SIGINT:
       case SIGQUIT:
       case SIGTERM:
-        interrupt(number);
+        if (!save_) interrupt(number);
         break;
       default:
         ranks_.pass_on(number, /*ends_the_job=*/false);
@@ -512,16 +572,23 @@ class Supervisor {
   LaunchLog* log_;
   std::function<void(const membership::Roster&)> on_roster_;
   std::pair<const membership::Job*, std::uint64_t> told_roster_;
+  std::function<bool(Notebook)> save_;
   Recovery recovery_;
   Demands demands_;
   RestartBudget restarts_;
+  /// The next supervisor's clock has another start.
+  Clock::duration to_calendar_ =
+      std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
+  bool has_started_all_ = false;
   unsigned resumes_ = 0;
   std::optional<Clock::time_point> waits_since_;
   std::set<Rank> live_;
   std::set<Rank> left_out_;
   std::vector<Rank> unentered_;  ///< They have exited with 0, and the log does not say so yet.
   Clock::time_point unentered_since_;
+  std::vector<Ending> in_hand_;  ///< They have been found, and not dealt with.
   std::vector<Ending> endings_;
+  std::size_t kept_endings_ = 0;
   Phase phase_ = Phase::running;
   std::optional<Clock::time_point> deadline_;
   Clock::time_point next_look_for_stops_;

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "launch/launch_log.hpp"
+#include "launch/ledger.hpp"
 #include "launch/ranks.hpp"
 #include "launch/recovery.hpp"
 
@@ -20,6 +21,12 @@ struct Supervision {
   /// Ranks then decide for themselves what to do about a failure or a signal, within Slurm's
   /// limits.
   bool is_under_slurm = false;
+
+  // In a lasting job, signals that would end it are for the agents.
+
+  Notebook kept{};  ///< By the supervisors before this one.
+  /// No order reaches an agent before this has its cause. False if every host is leaving.
+  std::function<bool(Notebook)> save{};
 };
 
 /// Any command may be run as ranks, but one that is given a stage is meant to join.

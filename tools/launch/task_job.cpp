@@ -52,7 +52,7 @@ int supervise_tasks(const TaskJobSpec& spec) {
   }
   const Rank size = tasks - recovery.spare_hosts;
   std::vector<Berth> berths;
-  std::deque<Berth> spares;
+  std::vector<Berth> spares;
   for (Rank task = 0; task < tasks; ++task) {
     const Berth berth{{fmt::format("task-{}", task)}, task};
     task < size ? berths.push_back(berth) : spares.push_back(berth);

@@ -22,3 +22,9 @@ expect_success() {
   done
   have "$1" 'part.*' || bug "the job gave 0 with the parts $(echo part.*)"
 }
+
+# power_off HOST...: at one moment, and with no word to anybody.
+power_off() {
+  for host; do ip link set "v$host" nomaster; done
+  for host; do disown "${agents[host]}" && ip netns pids "h$host" | xargs -r kill -s KILL; done
+}

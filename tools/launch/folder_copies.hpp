@@ -1,0 +1,98 @@
+#pragma once
+
+#include <deque>
+#include <filesystem>
+
+#include "launch/agents.hpp"
+
+// Each supervisor of a detached job prints into two files of its own, in the job's folder on its
+// host. A few agents, the *deputies*, keep copies of all those files and get the status, so
+// `landfall attach` can do with any of them. They are the first that would take over.
+namespace landfall::launch {
+
+struct OutputFile {
+  std::uint32_t term = 1;
+  std::uint32_t stream = 0;
+
+  auto operator<=>(const OutputFile&) const = default;
+  /// "output" or "errors", and from the second term on such as "output.2".
+  [[nodiscard]] std::string name() const;
+};
+
+/// In bytes.
+using OutputSizes = std::map<OutputFile, std::uint64_t>;
+
+/// Of those in the folder.
+OutputSizes output_in(const std::filesystem::path& folder);
+bool is_running_in(const std::filesystem::path& folder);
+/// Makes the job's folder on this host, after renaming an earlier job's. Throws if that still runs.
+void claim_detached_folder(const AgentSetup& setup);
+
+inline constexpr const char* record_file = "detached.json";
+inline constexpr const char* status_file = "status";
+/// It has a shared lock while the folder is kept up with a running job.
+inline constexpr const char* running_file = "running";
+/// It says that the end of `landfall run` on this host need not be that of the job.
+inline constexpr const char* lasting_file = "lasting";
+
+/// A deputy's part.
+class FolderCopy {
+ public:
+  explicit FolderCopy(const AgentSetup& setup) : setup_(setup) {}
+
+  /// Returns the answer.
+  Message take(const Message& piece);
+  /// For each pulse of the supervisor, which sends its deputies something as often.
+  void note_pulse();
+  void write_status(int status) const;
+
+ private:
+  const AgentSetup& setup_;
+  os::Descriptor lock_;
+  Clock::time_point used_at_{};
+};
+
+/// The supervisor's part. All calls need the mutex of the agents.
+class FolderCopies final : public Agents::Observer {
+ public:
+  /// The arguments must outlive this object.
+  FolderCopies(Agents& agents, const Ledger& ledger);
+
+  /// Calls `then` once the deputies have what has been printed so far. One that is still catching
+  /// up is waited for only if that `is_final`.
+  void after_copying(std::function<void()> then, bool is_final = false);
+  void send_status(int status);
+
+  void on_arrival(Place place, const Hello&) override { deputies_.erase(place); }
+  void on_message(Place place, const Message& message) override;
+  void on_tick(Clock::duration since_last) override;
+
+ private:
+  struct Deputy {
+    OutputSizes sizes{};
+    bool is_busy = false;  ///< A piece is on its way.
+    bool has_caught_up = false;
+    bool has_failed = false;
+  };
+
+  struct Waiter {
+    OutputSizes sizes;
+    std::function<void()> then;
+    bool is_final = false;
+  };
+
+  void measure();
+  void choose_deputies();
+  void send_piece(Place place, Deputy& deputy, bool must_send);
+  void go_on(bool must_send = false);
+
+  Agents& agents_;
+  const Ledger& ledger_;
+  std::filesystem::path folder_;
+  OutputSizes sizes_;
+  std::map<Place, Deputy> deputies_;
+  std::deque<Waiter> waiters_;
+  Clock::duration since_pulse_ = pulse_period;
+};
+
+}  // namespace landfall::launch

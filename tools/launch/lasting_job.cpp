@@ -1,0 +1,111 @@
+#include "launch/lasting_job.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include "bootstrap/secret.hpp"
+#include "launch/agent.hpp"
+#include "launch/guardian.hpp"
+#include "launch/remote_folder.hpp"
+#include "launch/signal_queue.hpp"
+#include "launch/supervisor.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using Kind = Message::Kind;
+
+constexpr const char* charter_page = "charter";
+
+Agents::Plan receive_plan(Carrier& parent, Ledger& ledger) {
+  Agents::Plan plan;
+  while (plan.term == 0) {
+    if (parent.is_closed()) throw std::runtime_error("no agent has given this supervisor a job");
+    pollfd input{.fd = STDIN_FILENO, .events = POLLIN, .revents = 0};
+    ::poll(&input, 1, -1);
+    parent.work([&](const Message& message) {
+      if (message.kind == Kind::record) ledger.apply(wire::unpack<Record>(message.text).value());
+      if (message.kind == Kind::setup)
+        plan = {.setup = AgentSetup::decode(message.text), .term = message.number};
+    });
+  }
+  AgentSetup& setup = plan.setup;
+  setup.port = setup.keeper_port == 0 ? 0 : setup.keeper_port + 1;
+  plan.places = static_cast<Place>(setup.names.size());
+  return plan;
+}
+
+/// A successor does with any port, since each rank's agent names it.
+std::unique_ptr<LaunchLog> start_keeper(const Options& job, membership::KeeperSettings settings,
+                                        const std::shared_ptr<membership::Storage>& storage) try {
+  return std::make_unique<LaunchLog>(job, settings, storage);
+} catch (const Exception&) {
+  if (!settings.is_successor || std::exchange(settings.port, 0) == 0) throw;
+  return std::make_unique<LaunchLog>(job, settings, storage);
+}
+
+}  // namespace
+
+int found_lasting_job(AgentSetup setup, const Charter& charter) {
+  setup.launch = bootstrap::random_value<std::uint64_t>() | 1;
+  Notebook first_pages;
+  first_pages.put(charter_page, charter);
+  return serve_as_agent(std::move(setup), first_pages);
+}
+
+int serve_as_supervisor() {
+  std::signal(SIGPIPE, SIG_IGN);
+  for (const int number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2})
+    std::signal(number, SIG_IGN);
+  Carrier parent{os::Descriptor(STDIN_FILENO)};
+  Ledger ledger;
+  Agents::Plan plan = receive_plan(parent, ledger);
+  const Notebook kept{ledger.pages()};
+  Charter charter;
+  kept.get(charter_page, charter);
+  const Guardian guardian({});
+  plan.fan_out = charter.fan_out;
+  plan.registry = guardian.registry();
+  const AgentSetup setup = plan.setup;
+  const bool is_successor = plan.term > 1;
+
+  RemoteRanks ranks(std::move(plan), charter.berths, charter.spares);
+  Council& council = ranks.take_over(std::move(ledger));
+  const Office office = ranks.agents().office();
+  const auto folder = std::make_shared<RemoteFolder>(
+      setup.job_dir.empty() ? guardian.job_dir().string() : setup.job_folder(), ranks.slots(), setup);
+  ranks.on_request = std::bind_front(&RemoteFolder::answer, folder);
+  ranks.agents().begin({});
+  parent.send({.kind = Kind::office, .text = wire::pack(office)});
+  const auto storage = council.open();
+  if (is_successor)
+    ranks.say(fmt::format("{} has taken over as the job's supervisor and keeper", office.host));
+
+  const bootstrap::PrivateFolder scratch(guardian.scratch());
+  scratch.write("secret", setup.secret, bootstrap::Flush::no);
+  const Recovery& recovery = charter.recovery;
+  const auto log =
+      start_keeper({.secret_file = scratch.path() + "/secret", .job_id = setup.id_of_ranks()},
+                   {.port = setup.keeper_port,
+                    .replacement_time = recovery.replacement_time(),
+                    .is_launchers = true,
+                    .min_ranks = recovery.min_ranks,
+                    .may_finish = std::bind_front(&RemoteRanks::may_finish, &ranks),
+                    .identity = setup.launch,
+                    .is_successor = is_successor},
+                   storage);
+  const std::string keeper = address_of(office.host, log->port());
+  folder->name_job(keeper, setup.id_of_ranks());
+  ranks.name_keeper(keeper);
+  return ranks.conclude(supervise(
+      ranks,
+      {.start = [&](Rank rank) { ranks.restart(rank); },
+       .recovery = recovery,
+       .must_be_joined = charter.must_be_joined,
+       .log = log.get(),
+       .on_roster = [&](const membership::Roster& now) { folder->follow(now, ranks.slots()); },
+       .kept = kept,
+       .save = std::bind_front(&RemoteRanks::save, &ranks)}));
+}
+
+}  // namespace landfall::launch

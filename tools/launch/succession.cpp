@@ -1,0 +1,189 @@
+#include "launch/succession.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "bootstrap/rpc/interfaces.hpp"
+#include "bootstrap/rpc/listener.hpp"
+#include "launch/folder_copies.hpp"
+#include "launch/input_socket.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = Message::Kind;
+
+constexpr auto time_to_connect = 900ms;
+/// It may have the whole ledger.
+constexpr auto time_for_an_answer = 4s;
+
+}  // namespace
+
+void Inquiries::ask(const std::string& host, std::uint16_t port, const Question& question,
+                    Handler handler) {
+  dial(open_.emplace_back(
+      std::make_shared<Inquiry>(Inquiry{host, port, wire::pack(question), std::move(handler)})));
+}
+
+void Inquiries::dial(const std::shared_ptr<Inquiry>& inquiry) {
+  bootstrap::Listing listing = resolver_.look_up(inquiry->host);
+  if (listing.is_pending) return;
+  inquiry->is_dialled = true;
+  for (wire::Endpoint& at : listing.endpoints) at.port = inquiry->port;
+  rpc_.call(listing.endpoints, {{.purpose = wire::Purpose::log}}, time_to_connect,
+            [inquiry, &poller = poller_](bootstrap::Outcome& call) {
+              inquiry->has_failed = !call.socket;
+              if (!call.socket) return;
+              Carrier& carrier = inquiry->carrier.emplace(std::move(*call.socket));
+              carrier.watch(poller);
+              carrier.send({.kind = Kind::question, .text = inquiry->question});
+            });
+}
+
+bool Inquiries::has_ended(const std::shared_ptr<Inquiry>& inquiry) {
+  if (!inquiry->is_dialled) dial(inquiry);
+  std::optional<Answer> answer;
+  std::optional<Carrier>& carrier = inquiry->carrier;
+  if (carrier)
+    carrier->work([&](const Message& message) { answer = wire::unpack<Answer>(message.text); });
+  if (!answer && !inquiry->has_failed && !(carrier && carrier->is_closed()) &&
+      Clock::now() < inquiry->began_at + time_for_an_answer)
+    return false;
+  inquiry->handler(answer);
+  return true;
+}
+
+void Inquiries::work() { open_.remove_if(std::bind_front(&Inquiries::has_ended, this)); }
+
+std::optional<Answer> find_office(const wire::Secret& key, const std::vector<std::string>& hosts,
+                                  std::uint16_t port, unsigned attempt) {
+  std::vector<Place> order(hosts.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, comes_before);
+  const Poller poller;
+  bootstrap::RpcLoop rpc(key);
+  Inquiries inquiries(rpc, poller);
+  std::optional<Answer> best;
+  const auto merit = [](const Answer& each) { return std::pair(each.office.term, !each.is_orphan); };
+  for (std::size_t i = 0; i < std::min(hosts_in_an_attempt, hosts.size()); ++i) {
+    const std::string& host = hosts[order[(attempt * hosts_in_an_attempt + i) % hosts.size()]];
+    inquiries.ask(host, port, {}, [&](const std::optional<Answer>& answer) {
+      if (answer && answer->office.term > 0 && (!best || merit(*answer) > merit(*best)))
+        best = answer;
+    });
+  }
+  for (const Clock::time_point end = Clock::now() + 1200ms;
+       !inquiries.is_idle() && (!best || best->is_orphan) && Clock::now() < end; inquiries.work()) {
+    rpc.wait(Clock::now() + 10ms, poller.signal());
+    std::ignore = poller.take();
+  }
+  return best;
+}
+
+Succession::Succession(const AgentSetup& setup, std::uint64_t life, bootstrap::RpcLoop& rpc,
+                       const Poller& poller, int registry)
+    : setup_(setup),
+      poller_(poller),
+      registry_(registry),
+      election_(ledger_, life, now_),
+      inquiries_(rpc, poller) {
+  const bootstrap::Address any = bootstrap::wildcard_address(bootstrap::Interfaces().has_ipv6());
+  // The ledger has each agent's port. Only newcomers and commands need the usual one.
+  listener_ = bootstrap::try_listen({any, setup.agents_port});
+  if (!listener_) listener_ = bootstrap::listen_in_range(any, 0, 0, 0);
+  rpc.serve(
+      listener_, [](const wire::Greeting& call) { return wire::Letter{{.purpose = call.purpose}}; },
+      [this](bootstrap::Outcome& call) {
+        if (call.socket)
+          callers_.emplace_back(Carrier(std::move(*call.socket)), now_).first.watch(poller_);
+      });
+}
+
+std::uint16_t Succession::port() const { return bootstrap::local_endpoint(listener_).port; }
+
+void Succession::found(const Pages& pages) {
+  if (!setup_.job_dir.empty()) job_folder_.emplace(setup_.job_folder());
+  ledger_.apply({.at = {.index = 1}, .pages = pages});
+  start_supervisor(1);
+}
+
+Message Succession::take_record(const Message& message) {
+  const Record record = wire::unpack<Record>(message.text).value_or(Record{});
+  ledger_.apply(record);
+  return {.kind = Kind::recorded,
+          .number = ledger_.position() < record.at ? 1U : 0U,
+          .text = wire::pack(ledger_.position())};
+}
+
+void Succession::make(const std::vector<Election::Call>& calls) {
+  for (const Election::Call& call : calls) {
+    inquiries_.ask(call.to.host, call.to.port, call.question,
+                   [this, round = call.round](const std::optional<Answer>& answer) {
+                     election_.take(round, answer, now_);
+                   });
+  }
+}
+
+void Succession::work(Clock::duration has_run_for) {
+  now_ += has_run_for;
+  callers_.remove_if([this](auto& caller) {
+    Carrier& carrier = caller.first;
+    carrier.work([&](const Message& message) {
+      if (const auto question = wire::unpack<Question>(message.text))
+        carrier.send({.kind = Kind::question, .text = wire::pack(election_.answer(*question, now_))});
+    });
+    return carrier.is_closed() || now_ > caller.second + time_for_an_answer;
+  });
+  inquiries_.work();
+  look_after_supervisor();
+  make(election_.take_turn(now_));
+  if (!election_.take_win()) return;
+  try {
+    start_supervisor(term());
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): another election follows.
+  }
+}
+
+void Succession::start_supervisor(std::uint64_t term) {
+  InputSocket input = InputSocket::open();
+  ProcessSpec spec{.command = {"/proc/self/exe", "agent", "--link", link_of_supervisor},
+                   .input = input.childs.get(),
+                   .registry = registry_};
+  if (setup_.is_detached()) {
+    claim_detached_folder(setup_);
+    spec.output = std::filesystem::path(setup_.job_dir) / OutputFile{static_cast<std::uint32_t>(term), 0}.name();
+    spec.errors = std::filesystem::path(setup_.job_dir) / OutputFile{static_cast<std::uint32_t>(term), 1}.name();
+  }
+  keep_the_job_folder();
+  supervisor_.emplace(spec);
+  supervisors_term_ = term;
+  exit_.reset();
+  Carrier& carrier = to_supervisor_.emplace(std::move(input.ours));
+  carrier.watch(poller_);
+  carrier.send({.kind = Kind::record, .text = wire::pack(ledger_.records_after({}).at(0))});
+  carrier.send({.kind = Kind::setup, .number = term, .text = setup_.encode()});
+}
+
+/// Hosts may share it, and then the one that has made it removes it when it leaves.
+void Succession::keep_the_job_folder() try {
+  if (setup_.job_dir.empty() || job_folder_ || now_ < next_look_at_folder_) return;
+  next_look_at_folder_ = now_ + pulse_period;
+  const std::string path = setup_.job_folder();
+  if (!std::filesystem::exists(path) || std::filesystem::is_empty(path)) job_folder_.emplace(path);
+} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the job does not need it.
+}
+
+void Succession::look_after_supervisor() {
+  if (!supervisor_ || !to_supervisor_) return;
+  keep_the_job_folder();
+  to_supervisor_->work([this](const Message& message) {
+    if (const auto office = wire::unpack<Office>(message.text))
+      make(election_.proclaim(*office, now_));
+  });
+  exit_ = supervisor_->wait_for({});
+  if (exit_) note_gone();
+  if (exit_ || term() > supervisors_term_) supervisor_.reset();
+}
+
+}  // namespace landfall::launch
