@@ -38,7 +38,14 @@ def boot(host: int) -> None:
         f"ListenAddress {address(host)}\nHostKey {folder}/hostkey\nPidFile none\nUsePAM no\n"
         f"StrictModes no\nPasswordAuthentication no\nSetEnv TMPDIR={folder}/tmp{host}\n"
     )
-    sh(f"""ip netns exec h{host} /usr/sbin/sshd -E {folder}/sshd{host} -f {folder}/sshd{host}.conf
+    start_sshd(host)
+
+
+def start_sshd(host: int) -> None:
+    """If there is a folder "disk", the host sees one of its own in place of that."""
+    sh(f"""rm -f sshd{host}; mkdir -p disk{host}
+           ip netns exec h{host} sh -ec '[ ! -d disk ] || mount --bind disk{host} disk
+               exec /usr/sbin/sshd -E {folder}/sshd{host} -f {folder}/sshd{host}.conf'
            timeout 30 sh -c 'until grep -qs listening sshd{host}; do sleep 0.05; done'""")
 
 

@@ -4,11 +4,8 @@
 # launcher's, while the job runs and after its end. A second launch in that folder must be refused, and harm nothing.
 source "$(dirname "$0")/../harness/ssh.sh"
 on_hosts <<'END'
+sh("mkdir disk")
 make_hosts()
-# The first host sees a disk of its own in place of the folder "disk".
-sh(f"mkdir disk disk0; kill $(ip netns pids h0); while [ \"$(ip netns pids h0)\" ]; do sleep 0.05; done; rm sshd0")
-sh(f"""ip netns exec h0 sh -c 'mount --bind disk0 disk && exec /usr/sbin/sshd -E {folder}/sshd0 -f {folder}/sshd0.conf'
-       timeout 30 sh -c 'until grep -qs listening sshd0; do sleep 0.05; done'""")
 options = "--restart --detach --job-dir disk/run"
 job = Job(options, WAVE_STEPS=480, WAVE_NAP_US=100000)
 if (status := job.wait(30)) != 0 or running_ranks() != 8:

@@ -22,7 +22,7 @@ for pid in "${strangers[@]}"; do
   within 10 gone "$pid" || bug "a stranger stays"
   ! wait "$pid" || bug "a stranger gave 0"
 done
-for said in 'secret:another secret or job id' 'id:another secret or job id' 'first:is in use' 'second:has an agent' 'list:hosts file' 'recovery:options differ'; do
+for said in 'secret:another secret or job id' 'id:another secret or job id' 'first:has an agent' 'second:has an agent' 'list:hosts file' 'recovery:options differ'; do
   has "${said%%:*}.log" "${said#*:}" || bug "${said%%:*}.log says: $(<"${said%%:*}.log")"
 done
 agents=([1]="${own[0]}" [2]="${own[1]}")
