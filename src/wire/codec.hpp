@@ -13,8 +13,8 @@
 #include "wire/layout.hpp"
 
 // Writes and reads typed messages. A struct is its `fields` in order, and a `Packed` value is its
-// bytes. Strings, lists and maps begin with 4 bytes of length, an optional with 1 byte that says whether
-// it is set, and a variant with 1 byte for its index.
+// bytes. Strings, lists and maps begin with 4 bytes of length, an optional with 1 byte that says
+// whether it is set, and a variant with 1 byte for its index.
 namespace landfall::wire {
 
 template <typename T>

@@ -87,6 +87,13 @@ foreach(switch TAKER_WITNESSES ANY_DEATH_COUNTS)
   landfall_model_test(majority one_history FOUNDERS=3 DEATHS=2 ${switch})
 endforeach()
 
+landfall_model_test(takeover holds)
+landfall_model_test(takeover holds FOUNDERS=3)
+landfall_model_test(takeover nobody_takes_over SHOW_TAKEOVER)
+foreach(switch NO_EARLIER TAKER_WINS_TIES ANY_LEDGER OLD_TERMS RESIGNED_VOTE)
+  landfall_model_test(takeover one_history ${switch})
+endforeach()
+
 landfall_model_test(lease holds)
 landfall_model_test(lease holds RANKS=4)
 landfall_model_test(lease no_pair_is_replaced SHOW_JOIN)

@@ -78,7 +78,8 @@ class Agent {
                .place = setup_.place,
                .attempt = setup_.attempt} {
     poller_.add(signals_.signal());
-    if (setup_.is_lasting()) succession_.emplace(setup_, hello_.life, rpc_, poller_, ranks_.registry());
+    if (setup_.is_lasting())
+      succession_.emplace(setup_, hello_.life, rpc_, poller_, ranks_.registry());
     if (carrier) greet(std::move(carrier));
   }
   Agent(const Agent&) = delete;
@@ -320,7 +321,8 @@ class Agent {
     is_calling_ = call;
     rpc_.call(interfaces_.foreign_first(endpoints), {{.purpose = wire::Purpose::log}},
               time_for_a_call,
-              [this, call, was_closed = link_.carrier() && !link_.is_open()](bootstrap::Outcome& outcome) {
+              [this, call,
+               was_closed = link_.carrier() && !link_.is_open()](bootstrap::Outcome& outcome) {
                 if (is_calling_.lock() == call) end_call(outcome, was_closed);
               });
   }
@@ -328,7 +330,8 @@ class Agent {
   /// The job may have gone on without its first host.
   void search_for_the_office(Succession& succession) {
     if (Clock::now() < next_search_) return;
-    if (const auto answer = find_office(setup_.key(), setup_.names, setup_.agents_port, searches_++))
+    if (const auto answer =
+            find_office(setup_.key(), setup_.names, setup_.agents_port, searches_++))
       succession.learn_of(answer->office);
     next_search_ = Clock::now() + pause_between_searches;
   }

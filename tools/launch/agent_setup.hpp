@@ -59,7 +59,9 @@ struct AgentSetup {
   [[nodiscard]] bool is_lasting() const { return !names.empty(); }
   [[nodiscard]] bool is_detached() const { return !record.empty(); }
   /// By which `landfall status` finds a lasting job. It may be empty.
-  [[nodiscard]] std::string job_folder() const { return is_detached() ? job_dir + "/job" : job_dir; }
+  [[nodiscard]] std::string job_folder() const {
+    return is_detached() ? job_dir + "/job" : job_dir;
+  }
 
   [[nodiscard]] std::string encode() const;
   static AgentSetup decode(const std::string& bytes);

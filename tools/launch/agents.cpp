@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "bootstrap/environment.hpp"
@@ -176,7 +177,8 @@ void Agents::await_confirmations() {
   const auto owes_one = [](const Seat& seat) {
     return seat.link.is_open() && !seat.link.is_all_confirmed();
   };
-  for (const auto end = Clock::now() + 200ms; Clock::now() < end; std::this_thread::sleep_for(2ms)) {
+  for (const auto end = Clock::now() + 200ms; Clock::now() < end;
+       std::this_thread::sleep_for(2ms)) {
     const std::scoped_lock lock(mutex_);
     if (std::ranges::none_of(seats_, owes_one)) return;
   }
@@ -242,7 +244,7 @@ std::optional<Message> Agents::objection_to(const Hello& hello) const {
 }
 
 std::optional<Place> Agents::take_hello(const std::shared_ptr<Carrier>& carrier,
-                                                const Message& message) {
+                                        const Message& message) {
   if (message.text.size() != sizeof(Hello)) return std::nullopt;
   const auto hello = wire::load<Hello>(std::as_bytes(std::span(message.text)));
   if (const std::optional<Message> objection = objection_to(hello)) {
@@ -364,7 +366,8 @@ int Agents::conclude(int status, Printer& errors) {
       errors.say("every rank has finished; waiting for the command that started them to exit");
     lock.unlock();
     for (const int number : signals.take(Clock::now() + 10ms)) {
-      if (number != SIGCHLD && !step_ && plan_.term == 0) return status == 0 ? 128 + number : status;
+      if (number != SIGCHLD && !step_ && plan_.term == 0)
+        return status == 0 ? 128 + number : status;
     }
     lock.lock();
   }

@@ -52,7 +52,7 @@ class Agents {
     Place places = 0;
     /// Each agent starts so many others, and this process as many. 0: it starts all.
     unsigned fan_out = 0;
-    int registry = -1;  ///< As in `ProcessSpec`.
+    int registry = -1;       ///< As in `ProcessSpec`.
     std::uint64_t term = 0;  ///< 0 unless the job is lasting.
   };
 

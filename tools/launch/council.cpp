@@ -79,8 +79,9 @@ void Council::enter(const Record& record, std::unique_lock<std::mutex>& lock) {
     }
   }
   const auto has_it = [this](Place place, const Voter& voter) {
-    return vote_of(place, voter,
-                   followers_.contains(place) && followers_.at(place).position == ledger_.position());
+    return vote_of(
+        place, voter,
+        followers_.contains(place) && followers_.at(place).position == ledger_.position());
   };
   news_.wait(lock, [&] { return is_closed_ || ledger_.has_half(has_it); });
   require_open();
@@ -153,8 +154,9 @@ void Council::on_message(Place place, const Message& message) {
 }
 
 void Council::on_tick(Clock::duration since_last) {
-  is_followed_ = ledger_.has_half(
-      [this](Place place, const Voter& voter) { return vote_of(place, voter, agents_.is_heard(place)); });
+  is_followed_ = ledger_.has_half([this](Place place, const Voter& voter) {
+    return vote_of(place, voter, agents_.is_heard(place));
+  });
   agents_.set_followed(is_followed_);
   unfollowed_for_ = is_followed_ || is_closed_ ? 0s : unfollowed_for_ + since_last;
   if (unfollowed_for_ + longest_lull < std::chrono::seconds(agents_.setup().patience)) return;

@@ -46,7 +46,8 @@ constexpr const char* run_and_note_status = R"sh(trap : HUP INT QUIT TERM USR1 U
 /// Of one that never got under way, so that the user can try again.
 void remove_files(const fs::path& folder) {
   std::error_code ignored;
-  for (const char* name : {record_file, "output", "errors", status_file, running_file, lasting_file, "hosts", "secret"})
+  for (const char* name : {record_file, "output", "errors", status_file, running_file, lasting_file,
+                           "hosts", "secret"})
     fs::remove(folder / name, ignored);
   fs::remove(folder, ignored);
 }
@@ -138,7 +139,8 @@ bool send_more(const fs::path& folder, const OutputFile& file, std::uint64_t& se
   return true;
 }
 
-int send_output(const fs::path& folder, std::map<std::string, std::uint64_t> sent, Carrier& carrier) {
+int send_output(const fs::path& folder, std::map<std::string, std::uint64_t> sent,
+                Carrier& carrier) {
   for (Clock::time_point next_pulse;;) {
     const std::optional<int> status = status_in(folder);
     bool has_more = false;
@@ -207,7 +209,8 @@ class Follower {
 
  private:
   struct Host {
-    Host(const AgentSetup& setup, const Poller& poller) : start(setup, poller, 0, /*registry=*/-1) {}
+    Host(const AgentSetup& setup, const Poller& poller)
+        : start(setup, poller, 0, /*registry=*/-1) {}
 
     RemoteStart start;
     unsigned round = 0;
@@ -251,7 +254,8 @@ class Follower {
       take(message);
     };
     host.start.work({follow, note, note});
-    if (status_ || !(has_ended || (host.is_followed && !is_the_only && silence_ > time_to_be_silent)))
+    if (status_ ||
+        !(has_ended || (host.is_followed && !is_the_only && silence_ > time_to_be_silent)))
       return false;
     if (excuse_.empty() || host.is_followed) excuse_ = host.said;
     // The hosts that had no copy a moment ago may have one now.
@@ -310,7 +314,8 @@ void attend_to_detached(const AgentSetup& setup, Carrier& carrier) {
       std::this_thread::sleep_for(look_period);
     if (!status && !setup.hosts.empty()) send_job_folder(folder, carrier);
   }
-  if (status || setup.errand == Errand::attach) status = send_output(folder, setup.printed, carrier);
+  if (status || setup.errand == Errand::attach)
+    status = send_output(folder, setup.printed, carrier);
   if (setup.errand == Errand::detach && status.value_or(0) != 0) {
     remove_files(folder);
     send_and_wait(carrier, {.kind = Kind::welcome, .number = 0});
@@ -386,7 +391,8 @@ int attach(const std::string& path) {
   const bool has_all = folder.has("status");
   setup.job_dir = has_all ? fs::absolute(path).string() : record.at("folder").get<std::string>();
   setup.logins = {has_all || (record.at("is_local") && host == own_host()) ? "" : host};
-  if (const Command hosts = record.value("hosts", Command{}); !has_all && !hosts.empty()) setup.logins = hosts;
+  if (const Command hosts = record.value("hosts", Command{}); !has_all && !hosts.empty())
+    setup.logins = hosts;
   setup.program = record.at("program");
   setup.remote_start = record.at("remote_start").get<Command>();
   if (const auto status = Follower(setup, path).await_status()) return *status;

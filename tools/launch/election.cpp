@@ -160,7 +160,8 @@ void Election::take(std::uint64_t round, const std::optional<Answer>& answer,
   newest_ = std::max(newest_, {answer->position, answer->life});
   for (const Record& record : answer->records) ledger_.apply(record);
   term_ = std::max(term_, ledger_.position().term);
-  if (phase_ == Phase::asking || (phase_ == Phase::claiming ? answer->has_voted : answer->is_orphan))
+  if (phase_ == Phase::asking ||
+      (phase_ == Phase::claiming ? answer->has_voted : answer->is_orphan))
     in_favour_.insert(answer->life);
 }
 

@@ -81,8 +81,8 @@ Message FolderCopy::take(const Message& piece) try {
   if (!lock_) {
     claim_detached_folder(setup_);
     bootstrap::PrivateFolder(folder).write_once(lasting_file, "");
-    lock_ = os::Descriptor(
-        ::open((folder / running_file).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+    lock_ =
+        os::Descriptor(::open((folder / running_file).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
     ::flock(lock_.get(), LOCK_SH);
   }
   if (piece.stream >= stream_names.size()) {
@@ -113,7 +113,10 @@ void FolderCopy::write_status(int status) const {
 }
 
 FolderCopies::FolderCopies(Agents& agents, const Ledger& ledger)
-    : agents_(agents), ledger_(ledger), folder_(agents.setup().job_dir), sizes_(output_in(folder_)) {
+    : agents_(agents),
+      ledger_(ledger),
+      folder_(agents.setup().job_dir),
+      sizes_(output_in(folder_)) {
   agents_.observe(*this);
 }
 
@@ -162,7 +165,8 @@ void FolderCopies::send_piece(Place place, Deputy& deputy, bool must_send) {
   if (next == sizes_.end() || deputy.has_failed || deputy.is_busy) return;
   const auto& [file, size] = *next;
   // The first piece is empty, and asks how much it has.
-  const std::uint64_t offset = deputy.sizes.contains(file) ? std::min(deputy.sizes[file], size) : size;
+  const std::uint64_t offset =
+      deputy.sizes.contains(file) ? std::min(deputy.sizes[file], size) : size;
   std::string bytes(std::min(size - offset, most_bytes_in_a_piece), '\0');
   std::ifstream input(folder_ / file.name());
   input.seekg(static_cast<std::streamoff>(offset)).read(bytes.data(), std::ssize(bytes));

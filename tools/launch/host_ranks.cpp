@@ -113,7 +113,7 @@ void HostRanks::start(const Message& order) {
     spawn(order.rank, child);
   } catch (const std::system_error& error) {
     send_output({Kind::output, order.rank, child.number, /*stream=*/1, 0,
-                fmt::format("landfall: {}\n", error.what())});
+                 fmt::format("landfall: {}\n", error.what())});
     report_end(order.rank, {cannot_start});
   }
 }
@@ -193,7 +193,8 @@ void HostRanks::retell() {
     const auto again = static_cast<std::int64_t>(std::exchange(unprinted.taken, 0));
     if (child != children_.end() && child->second.number == process)
       child->second.streams.at(stream).room -= again;
-    if (!unprinted.bytes.empty()) link_.send({Kind::output, rank, process, stream, 0, unprinted.bytes});
+    if (!unprinted.bytes.empty())
+      link_.send({Kind::output, rank, process, stream, 0, unprinted.bytes});
     if (unprinted.has_ended) link_.send({Kind::output, rank, process, stream});
   }
   for (const auto& [rank, end] : last_ends_) link_.send(end);

@@ -73,7 +73,8 @@ int serve_as_supervisor() {
   Council& council = ranks.take_over(std::move(ledger));
   const Office office = ranks.agents().office();
   const auto folder = std::make_shared<RemoteFolder>(
-      setup.job_dir.empty() ? guardian.job_dir().string() : setup.job_folder(), ranks.slots(), setup);
+      setup.job_dir.empty() ? guardian.job_dir().string() : setup.job_folder(), ranks.slots(),
+      setup);
   ranks.on_request = std::bind_front(&RemoteFolder::answer, folder);
   ranks.agents().begin({});
   parent.send({.kind = Kind::office, .text = wire::pack(office)});

@@ -50,7 +50,8 @@ void keep(const std::stop_token& stop, const Options& launch,
 
 LaunchLog::LaunchLog(const Options& launch, const membership::KeeperSettings& settings,
                      std::shared_ptr<membership::Storage> storage)
-    : storage_(storage ? std::move(storage) : membership::storage_for_keeper(launch)), launch_(launch) {
+    : storage_(storage ? std::move(storage) : membership::storage_for_keeper(launch)),
+      launch_(launch) {
   auto keeper = std::make_unique<membership::Keeper>(launch, storage_, settings);
   address_ = keeper->address();
   port_ = keeper->port();

@@ -17,17 +17,17 @@ namespace landfall::launch {
 struct Message {
   enum class Kind : std::uint32_t {
     // These belong to one carrier, and are not repeated on the next.
-    pulse,    ///< A supervisor's `number` says whether half of a lasting job follows it.
-    ready,    ///< An agent that ssh has started waits for `setup`, and no terminal would echo it.
-    setup,    ///< The text is an `AgentSetup`.
-    hello,    ///< The text is a `Hello`. The link goes on over this carrier.
-    welcome,  ///< `number` names the launch, and the text is an `Office`.
-    office,   ///< The same text, for an agent that has yet to follow that term.
+    pulse,     ///< A supervisor's `number` says whether half of a lasting job follows it.
+    ready,     ///< An agent that ssh has started waits for `setup`, and no terminal would echo it.
+    setup,     ///< The text is an `AgentSetup`.
+    hello,     ///< The text is a `Hello`. The link goes on over this carrier.
+    welcome,   ///< `number` names the launch, and the text is an `Office`.
+    office,    ///< The same text, for an agent that has yet to follow that term.
     question,  ///< The text is a `Question` to an agent, or its `Answer`.
-    busy,     ///< Another agent is still heard in that place.
-    file,     ///< Of a detached job's folder. The first line of the text is its name.
-    refusal,  ///< The text says why. The agent ends, with its ranks.
-    goodbye,  ///< An agent's last line on the standard error that ssh gave it.
+    busy,      ///< Another agent is still heard in that place.
+    file,      ///< Of a detached job's folder. The first line of the text is its name.
+    refusal,   ///< The text says why. The agent ends, with its ranks.
+    goodbye,   ///< An agent's last line on the standard error that ssh gave it.
 
     // To an agent.
     start,        ///< `process` counts from 1, `stream` the resumes. `number` is its window.

@@ -70,7 +70,9 @@ class RestartBudget {
   }
 
   /// What a supervisor hands on.
-  static auto fields(auto& m) { return std::tie(m.progress_.stages, m.view_, m.spent_in_view_, m.spent_); }
+  static auto fields(auto& m) {
+    return std::tie(m.progress_.stages, m.view_, m.spent_in_view_, m.spent_);
+  }
 
  private:
   struct Spent {

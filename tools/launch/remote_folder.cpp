@@ -105,9 +105,9 @@ class RemoteFolder::Mender {
     is_due |= std::exchange(was_damaged_, false);
     const auto files = this->files();
     // The user may have removed the folder, and started another job there.
-    const bool is_ours =
-        inode_of(folder_.path()) == inode_ || folder_.read(launch_name) == files.at(launch_name) ||
-        (is_lasting_ && folder_.names().empty());
+    const bool is_ours = inode_of(folder_.path()) == inode_ ||
+                         folder_.read(launch_name) == files.at(launch_name) ||
+                         (is_lasting_ && folder_.names().empty());
     if (is_ours) inode_ = inode_of(folder_.path());
     if (!is_ours || folder_.has("token")) return;
     for (const char* const name : files_of_remote_job) {
@@ -133,7 +133,8 @@ RemoteFolder::RemoteFolder(const std::string& path, std::vector<HostSlot> slots,
   if (!is_lasting_) folder_.claim();
   mender_ = std::make_shared<Mender>(folder_, is_lasting_);
   write(hosts_name, as_hosts_file(listed_));
-  write(ports_name, setup.variables.contains("LANDFALL_PORTS") ? setup.variables.at("LANDFALL_PORTS") : "");
+  write(ports_name,
+        setup.variables.contains("LANDFALL_PORTS") ? setup.variables.at("LANDFALL_PORTS") : "");
   write(secret_name, setup.secret);
   if (is_lasting_) write(agents_name, list_agents(setup));
 }
@@ -191,9 +192,11 @@ void RemoteFolder::follow(const membership::Roster& roster, std::span<const Host
 
 std::optional<Carrier> call_supervisor(const std::string& path) {
   const bootstrap::PrivateFolder folder(path);
-  const std::vector<std::string> lines = absl::StrSplit(folder.read(agents_name).value_or(""), '\n');
+  const std::vector<std::string> lines =
+      absl::StrSplit(folder.read(agents_name).value_or(""), '\n');
   AgentSetup setup;
-  const auto port = lines.size() > 2 ? bootstrap::parse_number<std::uint16_t>(lines[1]) : std::nullopt;
+  const auto port =
+      lines.size() > 2 ? bootstrap::parse_number<std::uint16_t>(lines[1]) : std::nullopt;
   if (!port || !absl::Base64Unescape(lines[0], &setup.job_id)) return std::nullopt;
   setup.secret = folder.read(secret_name).value_or("");
   const std::vector<std::string> hosts(lines.begin() + 2, lines.end());

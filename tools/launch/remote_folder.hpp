@@ -18,7 +18,8 @@
 namespace landfall::launch {
 
 /// Only a lasting job has the fourth. The last has the size, the keeper and the id, one to a line.
-inline constexpr std::array files_of_remote_job{"hosts", "ports", "secret", "agent-hosts", "remote-launch"};
+inline constexpr std::array files_of_remote_job{"hosts", "ports", "secret", "agent-hosts",
+                                                "remote-launch"};
 
 /// The name and the text in a `file` message. Empty if it is none of those.
 std::pair<std::string, std::string> split_file(const std::string& text);

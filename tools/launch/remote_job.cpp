@@ -46,7 +46,7 @@ Rank size_of(const RemoteJobSpec& spec, std::size_t slots) {
 
 /// Takes all slots of the last hosts out of the list.
 std::vector<HostSlot> take_spares(std::vector<HostSlot>& slots, unsigned hosts,
-                                 const std::string& source) {
+                                  const std::string& source) {
   std::vector<HostSlot> spares;
   for (unsigned taken = 0; taken < hosts && !slots.empty(); ++taken) {
     const auto own = std::stable_partition(

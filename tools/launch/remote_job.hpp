@@ -45,7 +45,8 @@ Command default_remote_start();
 int run_remote_job(const RemoteJobSpec& spec, const Reach& reach);
 
 /// For a job whose agents the user starts, all alike. That of the first host also begins to
-/// supervise the job. `host` is this one's name in the file, or empty to find that by its addresses.
+/// supervise the job. `host` is this one's name in the file, or empty to find that by its
+/// addresses.
 int run_as_listed_agent(const RemoteJobSpec& spec, const std::string& host);
 
 }  // namespace landfall::launch

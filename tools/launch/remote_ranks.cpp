@@ -121,7 +121,8 @@ void RemoteRanks::drain_printers() {
 int RemoteRanks::conclude(int status) {
   if (council_) drain_printers();
   // Agents that others have started exit with this status, so it must not change afterwards.
-  if (status == 0 && (council_ || !agents_.starts_agent_in(static_cast<Place>(hosts_.size() - 1)))) {
+  if (status == 0 &&
+      (council_ || !agents_.starts_agent_in(static_cast<Place>(hosts_.size() - 1)))) {
     for (Printer& printer : printers_) printer.drain();
     if (std::ferror(stdout) != 0 || std::ferror(stderr) != 0) {
       printers_[1].say("not all of the output could be written");
@@ -161,7 +162,8 @@ void RemoteRanks::send_start(Rank rank, bool may_reboot) {
   host.name = state.berth.slot.host;
   agents_.summon(state.berth.place, may_reboot);
   host.running.insert(rank);
-  agents_.send(state.berth.place, {Kind::start, rank, state.process, state.resumes, window_for(size())});
+  agents_.send(state.berth.place,
+               {Kind::start, rank, state.process, state.resumes, window_for(size())});
 }
 
 std::optional<Ending> RemoteRanks::ending_of(Rank rank) {
@@ -323,19 +325,18 @@ void RemoteRanks::print(Place place, const Message& output) {
   if (output.text.empty()) all.erase(lines);
   Message answer{Kind::room, output.rank, output.process, output.stream, output.text.size()};
   printers_.at(output.stream)
-      .print(std::move(batch.text),
-             [this, place, answer, wants_receipt = batch.wants_receipt] {
-               const bool is_written =
-                   wants_receipt && is_all_written(answer.stream == 0 ? stdout : stderr);
-               const std::scoped_lock lock(agents_.mutex());
-               after_copying([=, this] {
-                 if (wants_receipt) {
-                   agents_.send(place, {Kind::receipt, answer.rank, answer.process, answer.stream,
-                                        is_written ? 1U : 0U});
-                 }
-                 agents_.send(place, answer);
-               });
-             });
+      .print(std::move(batch.text), [this, place, answer, wants_receipt = batch.wants_receipt] {
+        const bool is_written =
+            wants_receipt && is_all_written(answer.stream == 0 ? stdout : stderr);
+        const std::scoped_lock lock(agents_.mutex());
+        after_copying([=, this] {
+          if (wants_receipt) {
+            agents_.send(place, {Kind::receipt, answer.rank, answer.process, answer.stream,
+                                 is_written ? 1U : 0U});
+          }
+          agents_.send(place, answer);
+        });
+      });
 }
 
 void RemoteRanks::lose(Place place, const Exit& exit, const std::string& cause) {

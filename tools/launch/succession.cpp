@@ -65,7 +65,9 @@ std::optional<Answer> find_office(const wire::Secret& key, const std::vector<std
   bootstrap::RpcLoop rpc(key);
   Inquiries inquiries(rpc, poller);
   std::optional<Answer> best;
-  const auto merit = [](const Answer& each) { return std::pair(each.office.term, !each.is_orphan); };
+  const auto merit = [](const Answer& each) {
+    return std::pair(each.office.term, !each.is_orphan);
+  };
   for (std::size_t i = 0; i < std::min(hosts_in_an_attempt, hosts.size()); ++i) {
     const std::string& host = hosts[order[(attempt * hosts_in_an_attempt + i) % hosts.size()]];
     inquiries.ask(host, port, {}, [&](const std::optional<Answer>& answer) {
@@ -131,7 +133,8 @@ void Succession::work(Clock::duration has_run_for) {
     Carrier& carrier = caller.first;
     carrier.work([&](const Message& message) {
       if (const auto question = wire::unpack<Question>(message.text))
-        carrier.send({.kind = Kind::question, .text = wire::pack(election_.answer(*question, now_))});
+        carrier.send(
+            {.kind = Kind::question, .text = wire::pack(election_.answer(*question, now_))});
     });
     return carrier.is_closed() || now_ > caller.second + time_for_an_answer;
   });
@@ -152,8 +155,10 @@ void Succession::start_supervisor(std::uint64_t term) {
                    .registry = registry_};
   if (setup_.is_detached()) {
     claim_detached_folder(setup_);
-    spec.output = std::filesystem::path(setup_.job_dir) / OutputFile{static_cast<std::uint32_t>(term), 0}.name();
-    spec.errors = std::filesystem::path(setup_.job_dir) / OutputFile{static_cast<std::uint32_t>(term), 1}.name();
+    spec.output = std::filesystem::path(setup_.job_dir) /
+                  OutputFile{static_cast<std::uint32_t>(term), 0}.name();
+    spec.errors = std::filesystem::path(setup_.job_dir) /
+                  OutputFile{static_cast<std::uint32_t>(term), 1}.name();
   }
   keep_the_job_folder();
   supervisor_.emplace(spec);
