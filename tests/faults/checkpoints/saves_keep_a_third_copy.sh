@@ -5,6 +5,8 @@ source "$(dirname "$0")/../harness/disks.sh"
 build saver
 small_disk shared 600m
 control && saves=1 || saves=3
+# The program frees its own blocks after each step. Left to itself, glibc keeps those 128 MiB in some runs and not in others.
+export GLIBC_TUNABLES=glibc.malloc.mmap_threshold=$((4 << 20))
 measure() {
   touch hold.end
   start job.log -n 2 -- ./saver "$1" blocks=32 bytes=$((4 << 20)) to="$saves" hold=hold
