@@ -4,6 +4,7 @@
 
 #include "checkpoint/failure.hpp"
 #include "checkpoint/inventory.hpp"
+#include "membership/removing_commit.hpp"
 #include "node/inner_posts.hpp"
 
 namespace landfall::checkpoint {
@@ -11,8 +12,7 @@ namespace {
 
 // A commit's note is that of a save, or this and an entry.
 constexpr std::string_view removing_note = "LFCKPT2 removing ";
-/// Says that the work is done, and that the folder has yet to be cleared.
-constexpr std::uint64_t removing_commit = final_commit - 1;
+using membership::removing_commit;
 
 /// What follows `two_levels_note`.
 struct TwoLevels {

@@ -1,6 +1,7 @@
 #include "membership/job.hpp"
 
 #include "landfall/view.hpp"
+#include "membership/removing_commit.hpp"
 
 namespace landfall::membership {
 
@@ -57,7 +58,7 @@ std::vector<wire::Member> Job::changes_allowed_by(const wire::RankSet& leaving) 
 void Job::begin_view(std::uint64_t number) {
   is_view_spent_ = false;
   view_ = {number, places(), endings_, checkpoint_, changes()};
-  if (!is_done()) workers_ = view_.places;
+  if (!checkpoint_ || checkpoint_->number < removing_commit) workers_ = view_.places;
   std::erase_if(unwitnessed_, [this](const Ousted& each) { return is_held(each.process.rank); });
 }
 

@@ -116,7 +116,7 @@ class Job {
   /// The count at that rank's last change.
   [[nodiscard]] std::uint64_t changed_at(Rank rank) const { return changed_at_[rank]; }
 
-  /// The places of the last view that began before any final commit. Empty if there is none.
+  /// The places of the last view that began with work left to do. Empty if there is none.
   [[nodiscard]] const Roster& workers() const { return workers_; }
   [[nodiscard]] const Transcript& transcript() const { return transcript_; }
   /// So much of the transcript has all the changes.

@@ -6,6 +6,7 @@
 
 #include "bootstrap/secret.hpp"
 #include "landfall/view.hpp"
+#include "membership/removing_commit.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -37,6 +38,8 @@ class Story {
     wire::Member member = job.roster()[rank];
     if (verb == "view") return log_.apply({Kind::view, {member}, job.view().number + 1});
     if (verb == "done") return log_.apply({Kind::commit, {member}, final_commit});
+    if (verb == "removing")
+      return log_.apply({Kind::commit, {member}, membership::removing_commit});
     if (verb == "close") return log_.apply({Kind::finish, {member}});
     if (verb == "retire") return log_.apply({Kind::retire, {member}});
     if (verb == "abort") return log_.apply({Kind::abort, {member}, 42});
@@ -109,7 +112,13 @@ TEST(JobStatus, IsZeroOnlyIfEveryFailureWasMadeUpFor) {
       {137, "stage, view, exit 1 137 restarted"},
       {0, "stage, view, exit 1 137 restarted, stage"},
       {1, "join, view, exit 1 1 retired, view"},
-      // After it.
+      // While `finish` clears a folder.
+      {137, "join, view, removing, exit 1 137 restarted, rejoin 1, view, done"},
+      {137, "join, view, exit 1 137 restarted, removing, rejoin 1, view, done"},
+      {137, "join, view, removing, exit 1 137 left-out, view, done"},
+      {137, "stage, view, removing, exit 1 137 restarted, rejoin 1, view, done, stage"},
+      {0, "join, view, exit 1 137 restarted, rejoin 1, view, removing, view, done"},
+      // After the final commit.
       {137, "join, view, done, exit 1 137 left-out"},
       {143, "join, view, done, exit 1 143 left-out"},
       {137, "join, view, exit 1 137 restarted, done"},
