@@ -18,7 +18,7 @@ struct ViewState;
 
 inline constexpr std::size_t max_commit_note_bytes = 4096;
 /// As a commit's number, it says that the program's work is done and its results are safe. A rank
-/// that is killed after that fails nothing, and a restarted one exits with 0 from inside `join`.
+/// that is lost after that fails the job. The number just below is kept for `Checkpoints`.
 inline constexpr std::uint64_t final_commit = UINT64_MAX;
 
 /// What the job's log says about a checkpoint. The data itself is the program's to keep.

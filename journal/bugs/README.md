@@ -14,6 +14,7 @@ names, so search the whole page too.
 - [`inspect` pushes to a ready queue after its node is gone](ci-04-push-after-the-node-is-gone.md)
 - [A test of a stopped relay waited for a `close` of up to 19 minutes](ci-05-close-waits-for-a-killed-relay.md)
 - [A test gave thousands of pending receives one buffer](ci-offers-share-a-buffer.md)
+- [A test of the copies' memory measured the program's allocator too](ci-third-copy-measured-the-allocator.md)
 - [A test of the launcher took another process for its rank](ci-reused-process-id.md)
 - [The test of the send window raced with its own set-up](new-send-window-test-raced.md)
 - [Simulated programs waited for a rank that had closed](new-simulated-views-wait-for-a-closed-rank.md)
@@ -418,6 +419,7 @@ names, so search the whole page too.
 - [A late keeper gave no first view once most founders were restarted](pledges-03-restart-under-a-late-keeper.md)
 - [A rank that closed and then failed was never left out or replaced](public-08-closed-then-failed.md)
 - [A rank that was lost after the final commit gave status 0](rank-lost-after-the-final-commit.md)
+- [A rank that was lost while `finish` cleared the folder gave status 0](rank-lost-while-finish-clears-the-folder.md)
 - [Ranks went back to an old keeper that woke, and its successor retired them](ranks-went-back-to-a-keeper-that-woke.md)
 - [Commands and spares had no detour to the keeper](record-R31-commands-take-no-detour.md)
 - [`retires_the_fewest` excused the partner of a victim's dead link](record-R65-either-end-of-a-dead-link.md)

@@ -597,8 +597,8 @@ TEST_F(UnheardFailureDeathTest, InANodeThatExitDestroysLeavesAnErrorItsOwnStatus
 TEST_F(UnheardFailureDeathTest, IsNoneIfOnlyTheConfirmationsWereMissingAtExit) {
   expect_end(0, "^$", [](Node&) {
     Nodes nodes(2);
-    Bytes buffer(4 * kib);
-    for (int i = 0; i < 100; ++i) nodes[1].receive(0, tag, buffer, {});
+    std::vector<Bytes> buffers(100, Bytes(4 * kib));
+    for (Bytes& buffer : buffers) nodes[1].receive(0, tag, buffer, {});
     const Transfer last = receive(nodes[1], 0, tag, 4 * kib);
     send_records(nodes[0], 1, 101);
     call_exit(last.wait().ok() ? 0 : 1);
