@@ -15,6 +15,7 @@ names, so search the whole page too.
 - [A test of a stopped relay waited for a `close` of up to 19 minutes](ci-05-close-waits-for-a-killed-relay.md)
 - [A test gave thousands of pending receives one buffer](ci-offers-share-a-buffer.md)
 - [A test of the copies' memory measured the program's allocator too](ci-third-copy-measured-the-allocator.md)
+- [Two tests failed once each for lack of CPU](ci-two-tests-that-were-short-of-cpu.md)
 - [A test of the launcher took another process for its rank](ci-reused-process-id.md)
 - [The test of the send window raced with its own set-up](new-send-window-test-raced.md)
 - [Simulated programs waited for a rank that had closed](new-simulated-views-wait-for-a-closed-rank.md)
