@@ -197,7 +197,9 @@ void Agents::send_to_all(const Message& message) {
 void Agents::give_up(Place place, const Exit& exit, const std::string& cause) {
   Seat& seat = seats_[place];
   if (seat.link.carrier()) seat.link.carrier()->close();
-  seat = {.attempt = seat.attempt, .heard_bytes = seat.heard_bytes};
+  seat = {.attempt = seat.attempt,
+          .heard_bytes = seat.heard_bytes,
+          .has_stayed_away = !seat.hello && seat.silence >= time_to_come_};
   is_any_lost_ = true;
   handlers_.on_loss(place, exit, cause);
 }

@@ -81,7 +81,9 @@ class Agents {
   }
   [[nodiscard]] bool starts_agent_in(Place place) const { return place < setup().logins.size(); }
   /// Whether the place has an agent, or may get another.
-  [[nodiscard]] bool is_usable(Place place) const { return !step_ || seats_[place].has_link; }
+  [[nodiscard]] bool is_usable(Place place) const {
+    return seats_[place].has_link || (!step_ && !seats_[place].has_stayed_away);
+  }
   [[nodiscard]] Clock::duration silence_of(Place place) const { return seats_[place].silence; }
   /// Counts the bytes that have come from its agents.
   [[nodiscard]] std::uint64_t heard_from(Place place) const { return seats_[place].heard_bytes; }
@@ -128,6 +130,7 @@ class Agents {
     Clock::duration closed_for{};
     std::optional<Clock::duration> next_try{};  ///< A silence, if the host may be rebooting.
     std::uint64_t heard_bytes = 0;
+    bool has_stayed_away = false;  ///< For as long as a `join` waits.
     std::deque<Message> held{};
     std::size_t releasable = 0;
   };

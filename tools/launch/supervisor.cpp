@@ -37,8 +37,6 @@ constexpr auto stop_beyond_timeout = 2500ms;
 /// The ranks that fail after these most likely do so because of them.
 constexpr unsigned failures_named = 8;
 
-bool keeps_a_folder(const Ending& end) { return end.notes.has(bootstrap::Note::keeps_a_folder); }
-
 class Supervisor {
  public:
   Supervisor(Ranks& ranks, const Supervision& supervision)
@@ -145,9 +143,12 @@ class Supervisor {
     const membership::Job* const job = log_ != nullptr ? log_->job() : nullptr;
     const bool can_replace =
         is_recovering() && restarts_.left() > 0 && (job == nullptr || !job->is_done());
-    const bool have_some_ended = live_.size() + left_out_.size() < ranks_.size();
+    std::erase_if(outlasting_,
+                  [this](Rank rank) { return !live_.contains(rank) || !ranks_.stop_of(rank); });
+    const bool have_some_ended =
+        live_.size() + left_out_.size() < ranks_.size() || !outlasting_.empty();
     std::map<Rank, std::chrono::milliseconds> stopped;
-    for (const Rank rank : can_replace || have_some_ended ? live_ : std::set<Rank>{}) {
+    for (const Rank rank : recovery_.is_on() || have_some_ended ? live_ : std::set<Rank>{}) {
       if (const auto timeout = ranks_.stop_of(rank))
         stopped[rank] = *timeout > 0ms ? *timeout : bootstrap::peer_timeout_from_environment();
     }
@@ -201,12 +202,22 @@ class Supervisor {
     return history().jobs().empty() ? 0 : history().jobs().back().view().number;
   }
 
+  /// A process of a resume may end before it can say so.
+  [[nodiscard]] bool keeps_a_folder(const Ending& end) const {
+    return resumes_ > 0 || end.notes.has(bootstrap::Note::keeps_a_folder);
+  }
+
+  [[nodiscard]] bool is_resume_joining() const {
+    return resumes_ > 0 && history().jobs().size() == resumes_;
+  }
+
   /// Ranks that all die together are not seen so, and the first must leave a restart for the
   /// resume.
   bool waits_for_more_ends(const std::vector<Ending>& ended) {
     const auto failures = std::ranges::count_if(
-        ended, [](const Ending& end) { return !end.exit.ok() && keeps_a_folder(end); });
-    if (!is_recovering() || restarts_.left() == 0 || failures < restarts_.left()) {
+        ended, [this](const Ending& end) { return !end.exit.ok() && keeps_a_folder(end); });
+    if (!is_recovering() || restarts_.left() == 0 ||
+        failures < (is_resume_joining() ? 1 : restarts_.left())) {
       waits_since_.reset();
       return false;
     }
@@ -257,6 +268,7 @@ class Supervisor {
       enter_in_log(ended);
       if (can_resume(ended)) return resume(ended);
     }
+    has_paid_for_these_ = false;
     for (const Ending& end : ended) handle_exit(end);
     if (log_ == nullptr || log_->job() == nullptr || phase_ != Phase::running) return;
     const std::pair roster(log_->job(), log_->job()->changes());
@@ -401,7 +413,9 @@ class Supervisor {
     const auto may_run = [&](const wire::Member& member) {
       return !member.is_vacancy() && job.holds(member);
     };
-    return job.view().number > 0 && !job.is_done() && std::ranges::any_of(ended, keeps_a_folder) &&
+    const bool has_begun = job.view().number > 0 || (resumes_ > 0 && job.holders().empty());
+    return has_begun && !job.is_done() &&
+           std::ranges::any_of(ended, std::bind_front(&Supervisor::keeps_a_folder, this)) &&
            std::ranges::none_of(ended, is_final) &&
            std::ranges::none_of(job.view().places, may_run) &&
            std::ranges::count(job.unwitnessed(), job.view().number, &membership::Ousted::view) ==
@@ -437,8 +451,11 @@ class Supervisor {
   }
 
   bool restart(const Ending& end) {
-    if (restarts_.left() == 0 || !ranks_.can_restart(end.rank)) return false;
-    restarts_.spend();
+    // Those that a resume loses together cost one, as those before it did.
+    const bool is_paid = is_resume_joining() && has_paid_for_these_;
+    if ((restarts_.left() == 0 && !is_paid) || !ranks_.can_restart(end.rank)) return false;
+    if (!is_paid) restarts_.spend();
+    has_paid_for_these_ = true;
     say(fmt::format("{}; restarting it ({} restarts left)", end.describe(), restarts_.left()));
     return start_again(end.rank);
   }
@@ -464,6 +481,7 @@ class Supervisor {
             ? end.describe()
             : fmt::format("{}; the job goes on with {} ranks", end.describe(), others));
     leave_out(end.rank);
+    if (end.is_own_failure()) outlasting_.assign(live_.begin(), live_.end());
     return true;
   }
 
@@ -581,6 +599,7 @@ class Supervisor {
       std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
   bool has_started_all_ = false;
   unsigned resumes_ = 0;
+  bool has_paid_for_these_ = false;
   std::optional<Clock::time_point> waits_since_;
   std::set<Rank> live_;
   std::set<Rank> left_out_;
@@ -593,6 +612,8 @@ class Supervisor {
   std::optional<Clock::time_point> deadline_;
   Clock::time_point next_look_for_stops_;
   std::map<Rank, Clock::duration> stopped_for_;
+  /// They have been stopped ever since another failed, and so not by a pause of the whole job.
+  std::vector<Rank> outlasting_;
   bool lacks_a_majority_ = false;
   int interrupted_by_ = 0;
   unsigned failures_ = 0;

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test. Under `--min-ranks 1`, as in the Slurm recipe, rank 2 of a program without views is stopped for good. The
 # others lose it, fail and are left out. The launcher must then end the job, and not with 0. CONTROL: no `--min-ranks`.
-# Known issue: still waits for the stopped rank
 source "$(dirname "$0")/../harness/hosts.sh"
 build program
 export LANDFALL_PEER_TIMEOUT=2 STEPS=1000

@@ -348,7 +348,10 @@ int main(void) {
   for (int i = 0; i < workers; i++)
     sem_init(&crew[i].bell, 0, 0), pthread_create(&crew[i].thread, NULL, serve, &crew[i]);
   say("starting");
+  while (access("hold-join", F_OK) == 0) usleep(10000);
   if (landfall_join(NULL, queue, &node)) return say("join failed: %s", landfall_last_error()), 3;
+  if (access("hold-view", F_OK) == 0) say("held before its first view");
+  while (access("hold-view", F_OK) == 0) usleep(10000);
   me = landfall_own_rank(landfall_node_channel(node));
   for (int i = 0; IDLE && i < workers; i++) {
     landfall_idle_wait* wait;
