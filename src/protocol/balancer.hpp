@@ -36,6 +36,7 @@ class Balancer {
   PerShard<Duration> busy_{shards_, Duration::zero()};
   Time since_;
   Time not_before_{};
+  unsigned spans_held_up_ = 0;
   Duration rest_{};  ///< After the last merge under load.
   std::vector<std::uint64_t> loads_ = std::vector<std::uint64_t>(shards_.slices());  ///< Of late.
   std::vector<ShardIndex> owners_ = share_out();

@@ -50,6 +50,20 @@ TEST_F(Balancing, SeldomSplitsAnEngineThatHasToBeMergedEachTime) {
   EXPECT_LE(splits, 10);
 }
 
+TEST_F(Balancing, MergesForTheNodesOwnWorkOnlyIfThatLasts) {
+  pass(1.0, {1000, 1000});
+  for (int i = 0; i < 10; ++i) {
+    if (i % 2 == 0) balancer_.note_turn(60ms);
+    pass(1.5, {1000, 1000});
+    ASSERT_TRUE(shards_.is_split()) << i;
+  }
+  for (int i = 0; i < 4; ++i) {
+    balancer_.note_turn(60ms);
+    pass(0.4, {1000, 1000});
+  }
+  EXPECT_FALSE(shards_.is_split());
+}
+
 TEST_F(Balancing, PartsTheBusiestPeersWhicheverTheyAre) {
   pass(1.0, {9000, 10, 10, 9000, 10, 10, 9000});
   EXPECT_EQ(shards_.owner_of(0) * shards_.owner_of(3) * shards_.owner_of(6), 1 * 2 * 3);
