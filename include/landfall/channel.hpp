@@ -116,6 +116,12 @@ class LANDFALL_API Channel {
   /// a peer with one that is ended. The operation's own completion tells whether cancelling won.
   void cancel(OperationId operation) const;
 
+  /// Lets this channel's messages pass the node's other traffic, from now on and for every copy of
+  /// it. Call it at both ends: where only one has, they still arrive, but no sooner. It is for a
+  /// few per cent of the messages, and a send of over `max_urgent_bytes` fails with `too_large`.
+  /// The first call starts two threads, and throws `no_room` if it cannot.
+  void make_urgent() const;
+
   /// Fails this channel's operations, present and future, here and on every reachable rank.
   /// The first 256 bytes of `reason` appear in their errors.
   void revoke(std::string_view reason) const;

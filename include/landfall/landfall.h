@@ -238,6 +238,12 @@ LANDFALL_API landfall_rank landfall_own_rank(const landfall_channel* channel);
 LANDFALL_API landfall_rank landfall_size(const landfall_channel* channel);
 LANDFALL_API landfall_code landfall_revoke(const landfall_channel* channel, const char* reason);
 
+/// The largest message on an urgent channel.
+#define LANDFALL_MAX_URGENT_BYTES 32768
+/// Lets the channel's messages pass the node's other traffic. Call it at both ends. It is refused
+/// if the two threads that the first call starts cannot be had.
+LANDFALL_API landfall_code landfall_make_urgent(const landfall_channel* channel);
+
 /// Makes the node's later drains wait until it is released.
 typedef struct landfall_drain_hold landfall_drain_hold;
 

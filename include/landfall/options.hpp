@@ -74,6 +74,8 @@ struct LANDFALL_API Options {
 
   /// TCP's, such as "dctcp". Empty: the host's own, but Reno in place of CUBIC or BBR.
   std::string congestion_control{};
+  /// Marks the packets of urgent channels for the network's switches, 1 to 63. 0: no mark.
+  std::uint32_t urgent_dscp = 0;
 
   /// With hosts: where the keeper of the job's log listens, as HOST:PORT. Several are tried.
   std::string keeper{};

@@ -20,6 +20,8 @@ inline constexpr Rank max_ranks = 65'536;
 /// Views use the channels from this one up, so a job with views numbers its own below it.
 inline constexpr ChannelId first_view_channel = 0xF000'0000;
 inline constexpr std::uint64_t max_message_bytes = std::uint64_t{1} << 40;
+/// The largest message on an urgent channel.
+inline constexpr std::uint32_t max_urgent_bytes = 32 << 10;
 /// This limits nothing, since a gather or scatter list may have any number of pieces. It is here so
 /// that programs which name it compile.
 inline constexpr std::uint32_t max_pieces = 16'384;

@@ -61,6 +61,7 @@ void check_options(const Options& options) {
   check_number("copy_budget_bytes (LANDFALL_COPY_BUDGET)", options.copy_budget_bytes, 0,
                largest_budget_bytes);
   check_number("eager_bytes (LANDFALL_EAGER_BYTES)", options.eager_bytes, 0, wire::max_eager_bytes);
+  check_number("urgent_dscp (LANDFALL_URGENT_DSCP)", options.urgent_dscp, 0, 63);
   if (!options.metrics.empty()) metrics_endpoint(options);
   if (options.max_sockets != 0) {
     check_number("max_sockets (LANDFALL_MAX_SOCKETS)", options.max_sockets, least_max_sockets,

@@ -373,6 +373,7 @@ Options read_environment(Options options, Place place) {
   read({"LANDFALL_RECOVERS"}, options.recovers);
   read({"LANDFALL_INTERFACE"}, options.interface);
   read({"LANDFALL_CONGESTION_CONTROL"}, options.congestion_control);
+  read({"LANDFALL_URGENT_DSCP"}, options.urgent_dscp);
   read({"LANDFALL_RACK"}, options.rack);
   options.join_timeout = join_timeout_from_environment();
   options.peer_timeout = peer_timeout_from_environment();

@@ -32,6 +32,12 @@ landfall_code landfall_revoke(const landfall_channel* channel, const char* reaso
   return guarded([&] { unwrap(channel).revoke(reason != nullptr ? reason : ""); });
 }
 
+static_assert(LANDFALL_MAX_URGENT_BYTES == max_urgent_bytes);
+
+landfall_code landfall_make_urgent(const landfall_channel* channel) {
+  return guarded([&] { unwrap(channel).make_urgent(); });
+}
+
 landfall_code landfall_send(const landfall_channel* channel, landfall_rank destination,
                             landfall_tag tag, const void* data, size_t size,
                             landfall_callback callback, void* context,

@@ -32,17 +32,6 @@ constexpr int most_turns_of_a_job = 12;
 /// A send of this priority waits for no group.
 constexpr std::int32_t top_priority = std::numeric_limits<std::int32_t>::max();
 
-/// A progress thread that wakes on a busy core soon after its last turn may have to wait, and the
-/// kernel looks again only at its next tick, milliseconds later. It also looks when the running
-/// thread reads its CPU clock. Unlike a yield, that costs the caller none of its share.
-void prompt_rescheduling(protocol::Time now) {
-  thread_local protocol::Time prompted_at{};
-  if (now - prompted_at < 120us) return;
-  prompted_at = now;
-  timespec unused{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &unused);
-}
-
 class WorkerWait final : public IdleWait {
  public:
   explicit WorkerWait(std::shared_ptr<LeaderFollowers> group) : group_(std::move(group)) {}
@@ -118,6 +107,7 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
       nice_(getpriority(PRIO_PROCESS, 0)),
       is_pinned_(!setup.cores.empty()) {
   memory_shortage::prepare();
+  network_.set_urgent_dscp(setup.urgent_dscp);
   health_.start(setup.cores);
 }
 
@@ -134,6 +124,7 @@ void ControlLoop::run() {
 
   if (shared_turns_ != nullptr) shared_turns_->end();
   hand_offs_->end();
+  stop_urgent_readers();
   shard_loops_.stop();
   health_.stop();
   network_.stop_listening();
@@ -363,8 +354,8 @@ void ControlLoop::gather(protocol::Duration last_sleep, std::size_t sockets) {
   // Bundles pass only where cores are to spare, and this thread is their limit.
   const bool has_bundles =
       !engine_.outbox().bundler().empty() || !engine_.inbox().fetches().hauls().empty();
-  const bool is_grouping =
-      !has_bundles && last_sleep <= 200us && pause != protocol::Duration::zero();
+  const bool is_grouping = !has_bundles && !mailbox_.is_hurried(engine_.wall_time()) &&
+                           last_sleep <= 200us && pause != protocol::Duration::zero();
   if (is_grouping != is_grouping_) is_grouping_ = is_grouping;
   crowding_.note_pause(pause, is_grouping,
                        is_grouping ? os::ElapsedClock::now() : engine_.wall_time());
@@ -398,6 +389,17 @@ void ControlLoop::deliver(Batch batch) {
 }
 
 void ControlLoop::post(Operation& operation) {
+  if (operation.kind > Operation::Kind::receive) return post_routine(operation);
+  const ChannelId channel = operation.channel;
+  const protocol::Usher& usher = engine_.usher();
+  if (usher.lane() != nullptr && is_urgent(channel)) return post_urgent(*usher.lane(), operation);
+  post_routine(operation);
+  // The engine may have reviewed the channel just before this post reached it.
+  if (usher.lane() != nullptr && is_urgent(channel))
+    abort_on_exception([&] { declare_urgent(*usher.lane(), channel); });
+}
+
+void ControlLoop::post_routine(Operation& operation) {
   operation.posted_at = os::ElapsedClock::now();
   const bool is_urgent = operation.priority == top_priority;
   const bool is_for_a_peer =

@@ -33,6 +33,7 @@ class ControlLoop final : public protocol::EngineHost {
     std::function<std::string(const Snapshot&)> status_report;
     std::string congestion_control{};
     wire::Detours detours{};
+    unsigned urgent_dscp = 0;
     bool is_host_packed = false;  ///< With so many ranks that their threads add up to its limit.
   };
 
@@ -64,6 +65,14 @@ class ControlLoop final : public protocol::EngineHost {
             Rank peer = protocol::no_peer);
   void post(Function<void(protocol::Engine&)> command);
   void post(Command& command);
+  /// Throws `std::system_error` if the readers cannot be started.
+  void make_urgent(ChannelId channel);
+  [[nodiscard]] bool is_urgent(ChannelId channel);
+  /// For a command that ends operations: no urgent message overtakes it.
+  void post_ending(Function<void(protocol::Engine&)> command);
+  void post_cancel(std::uint64_t id);
+  /// The same for a close. It allocates nothing.
+  void stop_overtaking();
   /// Like a receive, it may be left until something else wakes the loop.
   void post_for_next_turn(Function<void(protocol::Engine&)> command);
   /// It waits behind none of the program's posts.
@@ -132,6 +141,15 @@ class ControlLoop final : public protocol::EngineHost {
   }
 
  private:
+  struct Urgency;
+
+  void post_routine(protocol::Operation& operation);
+  void post_urgent(protocol::UrgentLane& lane, protocol::Operation& operation);
+  void declare_urgent(protocol::UrgentLane& lane, ChannelId channel);
+  /// Ends the pause of whoever serves that peer, and lets none begin for a moment.
+  void hurry(Rank peer);
+  void stop_urgent_readers();
+
   void serve();
   /// Returns true if another turn is due now.
   bool take_turn(std::span<const epoll_event> events);
@@ -192,7 +210,8 @@ class ControlLoop final : public protocol::EngineHost {
   alignas(64) std::atomic<bool> has_slow_fault_{false};
   std::atomic<bool> is_grouping_{false};
 
-  const std::size_t cores_ = os::rank_cores().size();
+  const std::vector<unsigned> first_cores_ = os::rank_cores();
+  const std::size_t cores_ = first_cores_.size();
   const int nice_;
   const bool is_pinned_;
   std::shared_ptr<HandOffs> hand_offs_ =
@@ -203,6 +222,10 @@ class ControlLoop final : public protocol::EngineHost {
   protocol::Time next_cover_{};
   bool is_on_worker_ = false;
   std::atomic<bool> worker_has_returned_{false};  ///< From the copy that displaced it.
+
+  std::mutex urgency_mutex_;
+  std::unique_ptr<Urgency, void (*)(Urgency*)> urgency_{nullptr, nullptr};
+  bool may_start_readers_ = true;
 
   std::recursive_mutex
       after_end_;  ///< A queue may run a callback inside `push`, and that may post.

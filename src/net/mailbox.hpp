@@ -33,10 +33,11 @@ class Mailbox {
   /// A job that `can_wait` is left for the next turn, if the loop said that such jobs may be.
   /// Returns false if the loop has ended, and the caller must run the mailbox itself.
   bool post(Job* job, bool can_wait = false) {
-    jobs_.push(Batch(job));
+    add(job);
     return note_post(can_wait);
   }
-  /// Its second half, for a job that is in a slice's box.
+  void add(Job* job) { jobs_.push(Batch(job)); }
+  /// Its second half, which also follows a push into a slice's box.
   bool note_post(bool can_wait) {
     if (can_wait && state_.load() == State::sound_asleep && ++left_waiting_ < max_left_waiting)
       return true;
@@ -82,6 +83,14 @@ class Mailbox {
   void end_pause() {
     pausing_until_.store({}, std::memory_order_relaxed);
     sem_post(&pause_ended_);
+  }
+  /// The same, and no other pause is to begin before `until`.
+  void hurry(protocol::Time until) {
+    hurried_until_.store(until, std::memory_order_relaxed);
+    end_pause();
+  }
+  [[nodiscard]] bool is_hurried(protocol::Time now) const {
+    return now < hurried_until_.load(std::memory_order_relaxed);
   }
   /// Whether the loop is in a pause, and not yet due to wake.
   [[nodiscard]] bool is_pausing(protocol::Time now) const {
@@ -233,6 +242,7 @@ class Mailbox {
   std::atomic<State> state_{State::awake};
   std::atomic<unsigned> left_waiting_{0};
   std::atomic<protocol::Time> pausing_until_{};
+  std::atomic<protocol::Time> hurried_until_{};
   alignas(64) std::atomic<std::uint64_t> collections_{0};
   std::atomic<std::uint64_t> emptied_{0};  ///< The last collection whose jobs have all been run.
   alignas(64) std::atomic<std::uint64_t> last_command_{0};

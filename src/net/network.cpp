@@ -57,6 +57,7 @@ class Network::TcpSocket final : public protocol::Socket {
   }
 
   void watch(protocol::LoopIndex loop, protocol::Token token, bool writable) override {
+    if (loop == protocol::urgent_loop) return report_to_urgent_readers(token);
     const bool is_new = poller_ == nullptr;
     if (is_new && loop != protocol::health_loop) {
       set(IPPROTO_TCP, TCP_NOTSENT_LOWAT,
@@ -71,6 +72,18 @@ class Network::TcpSocket final : public protocol::Socket {
 
   void unwatch() override {
     if (poller_ != nullptr) std::exchange(poller_, nullptr)->unwatch(descriptor_.get());
+    if (!std::exchange(reports_to_urgent_readers_, false)) return;
+    for (Poller& poller : network_.urgent_pollers_) poller.unwatch(descriptor_.get());
+  }
+
+  void give_priority() override {
+    // The highest that needs no privilege. A mark sets the priority too, so that comes first.
+    constexpr std::size_t interactive = 6;
+    if (network_.urgent_dscp_ != 0) {
+      set(IPPROTO_IP, IP_TOS, network_.urgent_dscp_ << 2);
+      set(IPPROTO_IPV6, IPV6_TCLASS, network_.urgent_dscp_ << 2);
+    }
+    set(SOL_SOCKET, SO_PRIORITY, interactive);
   }
 
   void ignore_input(bool ignores) override { ignores_input_ = ignores; }
@@ -165,6 +178,14 @@ class Network::TcpSocket final : public protocol::Socket {
   static constexpr std::size_t most_unsent_record_bytes = wire::max_eager_bytes;
   static constexpr std::size_t most_unsent_chunk_bytes = 2 << 20;
 
+  void report_to_urgent_readers(protocol::Token token) {
+    reports_to_urgent_readers_ = true;
+    for (Poller& poller : network_.urgent_pollers_) {
+      if (!poller.try_to_watch(descriptor_.get(), token, EPOLLIN | EPOLLET, true))
+        return shut_down();
+    }
+  }
+
   void change_to_bbr() {
     if (network_.congestion_control_.empty() && os::congestion_control_of(descriptor_) == "reno")
       has_changed_to_bbr_ = os::choose_congestion_control(descriptor_, "bbr");
@@ -238,6 +259,7 @@ class Network::TcpSocket final : public protocol::Socket {
   bool resets_ = false;
   bool has_changed_to_bbr_ = false;
   bool ignores_input_ = false;
+  bool reports_to_urgent_readers_ = false;
   std::int64_t written_at_ms_ = 0;
 };
 
@@ -256,6 +278,11 @@ Network::Network(std::vector<os::Descriptor> listeners, unsigned movers,
     poller(protocol::control_loop).watch(listener.get(), listener_token, EPOLLIN, true);
     poller(protocol::health_loop).watch(listener.get(), listener_token, 0, true);
   }
+}
+
+std::span<Poller> Network::make_urgent_pollers(unsigned count) {
+  while (urgent_pollers_.size() < count) urgent_pollers_.emplace_back(Poller::Timer::none);
+  return urgent_pollers_;
 }
 
 protocol::Opened Network::wrap(os::Descriptor descriptor) {

@@ -33,6 +33,9 @@ class Network {
   void make_poller(protocol::LoopIndex loop) {
     if (!pollers_[loop]) pollers_[loop] = std::make_unique<Poller>();
   }
+  /// For `urgent_loop`, before any socket reports there. Throws if there are no descriptors.
+  std::span<Poller> make_urgent_pollers(unsigned count);
+  void set_urgent_dscp(unsigned dscp) { urgent_dscp_ = dscp; }
   [[nodiscard]] std::uint32_t open_sockets() const {
     return open_sockets_.load(std::memory_order_relaxed);
   }
@@ -48,6 +51,8 @@ class Network {
   LinkMeter link_meter_;
   const unsigned movers_;
   std::vector<std::unique_ptr<Poller>> pollers_;
+  std::vector<Poller> urgent_pollers_;
+  unsigned urgent_dscp_ = 0;
   std::vector<os::Descriptor> listeners_;
   std::atomic<std::size_t> next_listener_{0};  // They take turns, so that none starves another.
   const std::string congestion_control_;

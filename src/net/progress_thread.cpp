@@ -108,6 +108,17 @@ void prompt_core_of_control_thread(pid_t thread, unsigned count) {
     ask_for_slice(control_slice_ns + count % 2, thread);
 }
 
+/// A progress thread that wakes on a busy core soon after its last turn may have to wait, and the
+/// kernel looks again only at its next tick, milliseconds later. It also looks when the running
+/// thread reads its CPU clock. Unlike a yield, that costs the caller none of its share.
+void prompt_rescheduling(protocol::Time now) {
+  thread_local protocol::Time prompted_at{};
+  if (now - prompted_at < std::chrono::microseconds(120)) return;
+  prompted_at = now;
+  timespec unused{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &unused);
+}
+
 bool runs_as_promptly_as(int nice) {
   return sched_getscheduler(0) != SCHED_IDLE && getpriority(PRIO_PROCESS, 0) <= nice;
 }

@@ -40,6 +40,8 @@ void take_role(protocol::LoopIndex loop, const Placement& cores);
 void leave_role();
 /// Has the kernel choose again who runs on that thread's core. `count` must grow with each call.
 void prompt_core_of_control_thread(pid_t thread, unsigned count);
+/// The same for the caller's own core, unless it has just done so.
+void prompt_rescheduling(protocol::Time now);
 
 /// Starts a spare thread that takes its role at once.
 os::Thread start_progress_thread(protocol::LoopIndex loop, const Placement& cores,

@@ -98,7 +98,8 @@ bool ShardLoop::take_turn(std::span<const epoll_event> events, protocol::Time id
   moderator_.note_backlog(queue.backlog(), now);
   const protocol::Duration pause = moderator_.pause(events.size(), queue.worker_count());
   group_.node_.crowding.note_pause(pause, /*is_taken=*/false, now);
-  if (pause != 0ns && (has_paused ? !events.empty() : now - idle_since <= 200us)) {
+  if (pause != 0ns && !mailbox_.is_hurried(now) &&
+      (has_paused ? !events.empty() : now - idle_since <= 200us)) {
     pause_ = pause;
     return false;
   }

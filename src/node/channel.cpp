@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <system_error>
+
 #include "bootstrap/notes.hpp"
 #include "landfall/view.hpp"
 #include "membership/storage.hpp"
@@ -320,6 +322,7 @@ ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Call
                              PostOptions options) const {
   const auto bytes = record.bytes();
   if (!core_->copy_budget->could_ever_hold(bytes.size())) return ErrorCode::too_large;
+  if (bytes.size() > max_urgent_bytes && core_->loop.is_urgent(id_)) return ErrorCode::too_large;
   const auto alive = core_;  // A refund can run an `on_room` callback, which may destroy the node.
   if (!alive->copy_budget->charge(bytes.size())) return ErrorCode::no_room;
   absl::Cleanup refund = [&] { alive->copy_budget->refund(bytes.size()); };
@@ -392,13 +395,23 @@ void Channel::supply_buffer(OperationId receive, std::span<const MutableBuffer> 
 }
 
 void Channel::cancel(OperationId operation) const {
-  core_->command([operation](protocol::Engine& engine) {
-    engine.cancel(static_cast<std::uint64_t>(operation));
-  });
+  const auto alive = core_;
+  alive->loop.post_cancel(static_cast<std::uint64_t>(operation));
+}
+
+void Channel::make_urgent() const {
+  const auto alive = core_;
+  try {
+    alive->loop.make_urgent(id_);
+  } catch (const std::system_error& error) {
+    throw Exception(ErrorCode::no_room,
+                    std::string("cannot start the readers of urgent channels: ") + error.what());
+  }
 }
 
 void Channel::revoke(std::string_view reason) const {
-  core_->command([channel = id_, reason = std::string(reason)](protocol::Engine& engine) {
+  const auto alive = core_;
+  alive->loop.post_ending([channel = id_, reason = std::string(reason)](protocol::Engine& engine) {
     engine.revocations().revoke(channel, engine.self().rank(), reason);
   });
 }

@@ -153,6 +153,7 @@ net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership 
               },
           .congestion_control = options.congestion_control,
           .detours = std::move(membership.detours),
+          .urgent_dscp = options.urgent_dscp,
           .is_host_packed = is_packed};
 }
 
@@ -249,6 +250,7 @@ void Core::close() {
   prepare_to_leave();
   views.stop();
   if (!closing_.exchange(true)) {
+    loop.stop_overtaking();
     close_request_.size = (Clock::now() - began).count();
     loop.post(close_request_, [](Operation& request) {
       request.engine->sessions().begin_closing(Clock::duration(request.size));
@@ -341,7 +343,18 @@ Draft Core::allocate(Operation::Kind kind, Callback& callback) {
   return operation;
 }
 
+void Core::check_if_urgent(Operation& operation) {
+  if (operation.kind != Operation::Kind::send || operation.size <= max_urgent_bytes ||
+      operation.is_inner || operation.is_in_collective() || !loop.is_urgent(operation.channel))
+    return;
+  operation.failure = protocol::make_cause(
+      ErrorCode::too_large,
+      fmt::format("the message has {} bytes, and an urgent channel takes at most {}",
+                  operation.size, max_urgent_bytes));
+}
+
 bool Core::validate(Draft& operation, bool has_matched) {
+  check_if_urgent(*operation);
   if (std::string fault = fault_in(*operation, size); !fault.empty())
     operation->failure = protocol::make_cause(ErrorCode::invalid_argument, std::move(fault));
   if (const std::uint64_t newest = protocol::Forwarder::note_post(operation->callback))

@@ -82,6 +82,9 @@ class Core : public std::enable_shared_from_this<Core> {
   std::weak_ptr<void> handover;  ///< Of the copies of checkpoints.
 
  private:
+  /// Sets the `failure` of a send that is too large for its channel.
+  void check_if_urgent(protocol::Operation& operation);
+
   std::mutex members_mutex_;
   Sources members_ = Sources::any();
   std::mutex leaving_mutex_;

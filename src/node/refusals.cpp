@@ -133,7 +133,7 @@ void Refusals::keep_order(Operation& post, Rank job_size) {
       fmt::format("the order on tag {} cannot be kept after posts were refused at the limit of {} "
                   "pending operations",
                   post.tag, max_pending_operations));
-  loop_.post([channel = post.channel, cause = post.failure](protocol::Engine& engine) {
+  loop_.post_ending([channel = post.channel, cause = post.failure](protocol::Engine& engine) {
     engine.revocations().revoke(channel, engine.self().rank(), cause->text);
   });
   // Only now is every later post sure to fail.
@@ -198,10 +198,7 @@ void Refusals::post_placeholder(const Operation& refused, Sources peers) {
   placeholder.refusal = refused.failure->code;
   placeholder.is_inner = true;
   placeholder.account = placeholders_;
-  placeholder.posted_at = os::ElapsedClock::now();
-  loop_.post(placeholder, [](Operation& posted) {
-    net::abort_on_exception([&] { posted.engine->post(posted); });
-  });
+  net::abort_on_exception([&] { loop_.post(placeholder); });
 }
 
 }  // namespace landfall::detail

@@ -46,11 +46,13 @@ bool Engine::end_turn() {
 
   messaging_.deliver();
   links_.flush();
+  if (usher().lane() != nullptr) pipes_.take_turn(is_tick);
   connector_.handle_turn();
   signs_.pass_on();
   closed_ = sessions_.finish_closing();
   if (closed_) ledger_.give_up_holds(sessions_.end_cause());
   messaging_.deliver();
+  if (usher().lane() != nullptr) usher().end_turn(is_tick, messaging_.is_settled());
   shared_.turn_began.store(never, std::memory_order_relaxed);
   return (!closed_ && links_.has_work()) || messaging_.has_deferred_work() ||
          watchlist_.is_sweeping() || views_.has_work();
@@ -147,7 +149,8 @@ Time Engine::deadline() const {
 }
 
 void Engine::handle_socket(Token token, bool readable) {
-  if (!links_.handle_socket(token, readable)) connector_.handle_socket(token, readable);
+  if (!links_.handle_socket(token, readable) && !pipes_.handle_socket(token))
+    connector_.handle_socket(token, readable);
 }
 
 void Engine::handle_stall(Rank rank, const std::string& why) {

@@ -17,6 +17,7 @@
 #include "protocol/session/views.hpp"
 #include "protocol/session/watchlist.hpp"
 #include "protocol/session_bridge.hpp"
+#include "protocol/urgent/pipes.hpp"
 
 namespace landfall::protocol {
 
@@ -64,7 +65,11 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   void handle_copied(Operation& operation) { messaging_.handle_copied(operation); }
 
   // Inputs from the application. The parts take the rest directly.
-  void post(Operation& operation) { messaging_.post(operation); }
+  void post(Operation& operation) {
+    if (operation.is_urgent && operation.kind == Operation::Kind::send)
+      pipes_.want(operation.peer());
+    messaging_.post(operation);
+  }
   void cancel(std::uint64_t id) { messaging_.cancel(id); }
   void watch(const Sources& peers) { watchlist_.watch(peers); }
   Snapshot snapshot() override;
@@ -149,6 +154,7 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   Sessions& sessions() { return sessions_; }
   Views& views() { return views_; }
   Messaging& messaging() { return messaging_; }
+  Usher& usher() { return messaging_.usher(); }
   Outbox& outbox() { return messaging_.outbox(); }
   Inbox& inbox() { return messaging_.inbox(); }
   StandingReceives& standing() { return messaging_.standing(); }
@@ -208,13 +214,14 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   // The parts only keep these references while they are made, so some may be to later ones.
   Links links_{context_, sessions_, connector_, messaging_, signs_};
   Endings endings_{context_, shared_};
-  Sessions sessions_{context_,   links_, connector_, messaging_,
-                     watchlist_, views_, signs_,     endings_};
+  Sessions sessions_{context_, links_, connector_, messaging_, watchlist_,
+                     views_,   signs_, endings_,   pipes_};
   Connector connector_{config_, clock_.of_node(), host_, shared_, size(), sessions_};
   Watchlist watchlist_{size(), wall_time()};
   SessionBridge session_bridge_{links_, sessions_};
   Messaging messaging_{{context_, shared_.presence, copies_, session_bridge_}};
   Views views_{context_, sessions_, messaging_};
+  Pipes pipes_{context_, connector_, messaging_.usher()};
 };
 
 }  // namespace landfall::protocol

@@ -73,6 +73,16 @@ constexpr auto& user_header_in(auto& frame) {
   return frame.type == FrameType::announce ? frame.payload_checksum : frame.extra;
 }
 
+/// A message on an urgent channel has the highest priority, which leaves that word for its serial.
+constexpr void add_serial(Frame& message, std::uint32_t serial) {
+  message.patient = 2;
+  message.priority = static_cast<std::int32_t>(serial);
+}
+/// 0 for any other message.
+constexpr std::uint32_t serial_in(const Frame& message) {
+  return message.patient == 2 ? static_cast<std::uint32_t>(message.priority) : 0;
+}
+
 /// Where a `bundled` message's bytes are to be pulled from.
 struct BundlePlace {
   std::uint32_t number = 0;  ///< Of the bundle, which grants name in place of a message. 0 is none.

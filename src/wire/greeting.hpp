@@ -61,6 +61,7 @@ enum class Purpose : std::uint8_t {
   roster,  ///< Answered as `join` is.
   /// From a member again: a question about copies of a checkpoint, whose number is `session`.
   handover,
+  urgent,  ///< Carries the dialler's copies of urgent messages, for the session `session`.
 };
 
 constexpr bool is_about_routes(Purpose purpose) {

@@ -144,6 +144,10 @@ int main(int argc, char** argv) {
          "--bundles", [&] { request.scale = Scale::bundles; },
          "Runs of small messages, which go in bundles")
       ->excludes(large);
+  app.add_flag_callback(
+         "--urgent", [&] { request.scale = Scale::urgent; },
+         "Runs of small messages on urgent channels")
+      ->excludes(large);
   app.add_flag("--shards", request.has_shards, "Each process has up to four shards");
   app.add_flag("--trace", request.traced, "Print all that happens")->excludes(count);
   CLI11_PARSE(app, argc, argv);

@@ -13,6 +13,7 @@ Outcome run_schedule(std::uint64_t seed, std::string* trace, Scale scale, bool h
   if (scale == Scale::blame) return run_blame(world);
   Settings settings = is_large ? choose_large_settings(world) : choose_settings(world);
   if (scale == Scale::bundles) favour_bundles(world, settings);
+  if (scale == Scale::urgent) favour_urgent_channels(world, settings);
   const auto timeouts = scale == Scale::flows ? choose_long_timeouts(world, settings.size)
                                               : std::map<Rank, Duration>{};
   Cluster cluster(world, settings.size, settings.config, settings.habits, timeouts);

@@ -7,7 +7,8 @@ namespace landfall::sim {
 /// An ordinary schedule has up to 14 ranks. A large one has 128 or more, and all pairs talk. One
 /// of flows is an ordinary one with faults of single connections and of calls on top. One of views
 /// has programs and rules of its own. One of bundles has runs of messages, and bundles all it can.
-enum class Scale { ordinary, large, flows, views, blame, bundles };
+/// An urgent one has such runs too, on urgent channels.
+enum class Scale { ordinary, large, flows, views, blame, bundles, urgent };
 
 /// Plays the schedule that `seed` stands for, and checks it. With `trace`, also tells the story. If
 /// it `has_shards`, each process draws a number of those.

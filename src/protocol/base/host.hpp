@@ -39,6 +39,8 @@ using LoopIndex = unsigned;
 inline constexpr LoopIndex control_loop = 0;
 /// Runs Health.
 inline constexpr LoopIndex health_loop = ~0U;
+/// The readers of the `UrgentLane`. Each hears once of all bytes that come.
+inline constexpr LoopIndex urgent_loop = ~1U;
 
 /// No bytes and no error means "not now". The end of the stream reads as ECONNRESET.
 struct Moved {
@@ -99,6 +101,8 @@ class Socket {
   virtual void limit_rate(std::uint64_t /*bytes_per_second*/) {}
   /// If packets are being lost, stops taking that as a sign to slow down.
   virtual void adapt_to_loss() = 0;
+  /// Lets its packets pass others, in the queues that allow that.
+  virtual void give_priority() {}
   /// Counts its traffic as that of the link to `peer`, for `landfall top`.
   virtual void count_for(Rank /*peer*/) {}
 

@@ -99,8 +99,10 @@ void Ledger::recall_shards() {
     own.inner.append(std::move(turn.inner));
     std::ranges::copy(turn.at_once, std::back_inserter(own.at_once));
     std::ranges::copy(turn.unstamped, std::back_inserter(own.unstamped));
+    std::ranges::move(turn.urgent, std::back_inserter(own.urgent));
     turn.at_once.clear();
     turn.unstamped.clear();
+    turn.urgent.clear();
   });
 }
 
@@ -130,6 +132,12 @@ bool Ledger::is_any_pending(absl::FunctionRef<bool(const Operation&)> is_wanted)
 bool Ledger::has_untaken_on(ChannelId channel) {
   return std::ranges::any_of(
       pages(), [=](Page& page) { return !page.use_channel(channel).operations.empty(); });
+}
+
+bool Ledger::is_any_on(ChannelId channel, absl::FunctionRef<bool(const Operation&)> is_wanted) {
+  return std::ranges::any_of(pages(), [&](Page& page) {
+    return std::ranges::any_of(page.use_channel(channel).operations, is_wanted);
+  });
 }
 
 Operation* Ledger::take_next_on(ChannelId channel) {
@@ -383,6 +391,7 @@ void Ledger::queue(Operation& operation) {
   operation.action = operation.on_completion;
   Turn& turn = *turn_;
   (operation.is_inner ? turn.inner : turn.ready).push(&operation);
+  if (operation.is_urgent) turn.urgent.push_back(std::move(operation.urgent));
   if (operation.at_once && !operation.failure) turn.at_once.push_back(&operation);
   if (!operation.is_inner || observer() != nullptr) turn.unstamped.push_back(&operation);
 }
@@ -461,6 +470,8 @@ void Ledger::deliver(EngineHost& host) {
     if (std::exchange(turn.is_calling_back, false)) shards_.callback_mutex().unlock();
   }
   if (!turn.ready.empty()) host.deliver(std::move(turn.ready));
+  for (const auto& place : turn.urgent) place->leave();
+  turn.urgent.clear();
 }
 
 bool Ledger::abandon_delivery(EngineHost& host) {

@@ -75,6 +75,7 @@ class Ledger {
   /// The process is exiting, so no callback can be relied on. None is queued from now on, and every
   /// send that fails is unheard.
   void stop_reporting() { is_reporting_ = false; }
+  [[nodiscard]] bool is_reporting() const { return is_reporting_; }
   /// Adds to the `unheard` each hold that borrows a buffer.
   void give_up_work();
   /// For `close`, which cannot wait for a worker to end them: adds each hold whose alarm is set,
@@ -126,6 +127,8 @@ class Ledger {
   /// The oldest send, receive or handler on the channel that this has not returned yet, or null.
   Operation* take_next_on(ChannelId channel);
   [[nodiscard]] bool has_untaken_on(ChannelId channel);
+  [[nodiscard]] bool is_any_on(ChannelId channel,
+                               absl::FunctionRef<bool(const Operation&)> is_wanted);
   /// The `order` of the newest operation.
   [[nodiscard]] std::uint64_t last_order() const { return turn_->opened; }
   [[nodiscard]] std::uint64_t open_count() const;
@@ -161,6 +164,7 @@ class Ledger {
     std::vector<Job*> at_once;  ///< Those in `ready` that run on the engine's thread, in order.
     Batch inner;  ///< They only post, which does not enter the engine before its next turn.
     std::vector<Operation*> unstamped;
+    std::vector<std::unique_ptr<UrgentPlace>> urgent;  ///< To be left after the push.
     Time last_ready_at{};
     bool is_calling_back = false;  ///< With the shards' lock for that.
     bool is_in_a_job_at_once = false;

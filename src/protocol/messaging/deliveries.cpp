@@ -105,6 +105,13 @@ void Deliveries::replace(Operation& offer, Operation& receive) {
   fill_after_post(receive, std::move(payload));
 }
 
+void Deliveries::complete_ahead(Operation& receive) {
+  SourceBucket& bucket = *receive.bucket;
+  receive.owes_confirm = false;
+  complete(receive);
+  advance(bucket);
+}
+
 void Deliveries::reject(Operation& offer) {
   offer.failure = make_cause(ErrorCode::rejected);
   decide(offer);

@@ -34,6 +34,8 @@ class Deliveries {
   /// Gives an offer's message, and its place in line, to `receive`.
   void replace(Operation& offer, Operation& receive);
   void reject(Operation& offer);
+  /// For a receive that has just been matched, and has been called back and confirmed already.
+  void complete_ahead(Operation& receive);
   /// For a receive that the Matcher no longer has.
   void fail(Operation& receive, const CauseRef& cause);
   /// The same for a cancelled one. It never had a message, so it waits for no earlier receive.

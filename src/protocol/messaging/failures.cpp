@@ -93,6 +93,7 @@ void Messaging::handle_suspicion(const Peer& peer) {
 
 void Messaging::end_session(Peer& peer, const CauseRef& cause, bool certain) {
   silent_members_.erase(peer.rank());
+  usher_.forget(peer);
   peer.out.refused = peer.out.probed = false;
   peer.out.window = {};
   peer.out.stale_before = 0;
@@ -108,6 +109,7 @@ void Messaging::fail_operations_of(Peer& peer, const CauseRef& cause, bool certa
     return send != nullptr;
   };
   assert(!peer.is_live());
+  usher_.recall();
   ++peer.in.sessions_ended;
   inbox_.matcher().sets().note_change(peer.rank());
   // If an earlier ending is still at work, its cause is the right one.
@@ -165,6 +167,7 @@ void Messaging::review_sets() {
 }
 
 void Messaging::fail_local_operations(const CauseRef& cause) {
+  usher_.recall();
   local_ending_ = cause;
   backlog_.run([this, cause, rank = Rank{0}]() mutable {
     if (rank == context_.size()) return standing_.end_one(cause);
@@ -184,6 +187,7 @@ void Messaging::handle_memory_shortage() {
 }
 
 void Messaging::fail_operations_on(ChannelId channel, const CauseRef& cause) {
+  usher_.note_revoked(channel);
   backlog_.run([this, channel, cause] {
     if (Operation* const operation = context_.ledger.take_next_on(channel)) {
       fail_revoked(*operation, cause);

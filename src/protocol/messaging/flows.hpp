@@ -173,6 +173,7 @@ struct Envelope {
   bool patient = false;
   bool is_pushed = false;        ///< It is not eager, but a head follows it.
   std::uint32_t head_bytes = 0;  ///< Of what follows it in frames of their own, unless dropped.
+  std::uint32_t serial = 0;      ///< Of an urgent one: see `UrgentPlace`.
   std::uint64_t sequence = 0;    ///< Its place in its session's stream.
   std::uint32_t header = 0;      ///< The user's.
   BundlePlace place{};

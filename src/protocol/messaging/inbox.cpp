@@ -1,6 +1,7 @@
 #include "protocol/messaging/inbox.hpp"
 
 #include "protocol/messaging/standing.hpp"
+#include "protocol/urgent/usher.hpp"
 
 namespace landfall::protocol {
 namespace {
@@ -20,11 +21,12 @@ std::unique_ptr<std::byte[]> copy_of(std::span<const std::byte> payload) {
 }  // namespace
 
 Inbox::Inbox(const Context& context, Failures& failures, const Revocations& revocations,
-             StandingReceives& standing, Patience& patience, const PostCounts& posts,
+             StandingReceives& standing, Usher& usher, Patience& patience, const PostCounts& posts,
              Backlog& backlog)
     : context_(context),
       failures_(failures),
       standing_(standing),
+      usher_(usher),
       patience_(patience),
       posts_(posts),
       backlog_(backlog),
@@ -39,6 +41,12 @@ bool Inbox::post(Operation& receive) {
   if (SourceSet* const set = matcher_.set_of(queue); set != nullptr && !obstacle.cause) {
     obstacle = matcher_.sets().obstacle_to(*set);
   }
+  Arrival* const found = obstacle.cause ? nullptr : matcher_.arrival_for(queue);
+  if (receive.is_urgent && (obstacle.cause || found != nullptr) &&
+      !usher_.take(receive, found != nullptr ? &found->envelope : nullptr)) {
+    add_posted(receive, queue);
+    return usher_.note_posted(receive);
+  }
   if (obstacle.cause) {
     // If earlier ones have yet to fail, they go first, and the task that has them takes this too.
     add_posted(receive, queue);
@@ -46,14 +54,13 @@ bool Inbox::post(Operation& receive) {
     return false;
   }
 
-  Arrival* const found = matcher_.arrival_for(queue);
   if (found == nullptr) {
     // A sender that was asked for an earlier receive probes again after each message that it owed.
     if (queue.posted.empty() && backpressure_.has_probers()) {
       backpressure_.ask(queue.want, {receive.tag, receive.channel}, receive.sources);
     }
     add_posted(receive, queue);
-    return true;
+    return !receive.is_urgent || usher_.note_posted(receive);
   }
   matcher_.erase_if_unused(queue);
   receive.bucket = found->bucket;
@@ -67,6 +74,11 @@ bool Inbox::post(Operation& receive) {
     deliveries_.fill_after_post(receive, std::move(taken->payload));
   }
   return false;
+}
+
+void Inbox::match_ahead(Operation& receive, const Envelope& envelope) {
+  matcher_.remove(receive);
+  deliveries_.match(receive, envelope);
 }
 
 void Inbox::hold(Operation& receive, const Envelope& envelope,
@@ -142,6 +154,10 @@ void Inbox::cancel_from(Operation& receive, std::uint64_t last_order) {
 }
 
 void Inbox::fail(Operation& receive, const Obstacle& obstacle) {
+  if (receive.is_urgent && receive.stage == Stage::waiting) {
+    [[maybe_unused]] const bool was_unclaimed = usher_.take(receive, nullptr);
+    assert(was_unclaimed);
+  }
   if (Matcher::is_cancelled(receive)) {
     matcher_.remove(receive);
     if (receive.awaits_buffer) ask_again_for(receive);
@@ -162,7 +178,8 @@ void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const s
                     .size = frame.size,
                     .priority = frame.priority,
                     .eager = frame.type == FrameType::eager,
-                    .patient = frame.patient != 0,
+                    .patient = frame.patient == 1,
+                    .serial = wire::serial_in(frame),
                     .sequence = peer.stream.received - 1,
                     .header = user_header_in(frame)};
   switch (frame.type) {
@@ -186,7 +203,7 @@ void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const s
     case FrameType::push:
       return fetches().handle_push(peer, frame);
     case FrameType::cancel:
-      return handle_cancel(peer, frame);
+      return frame.extra != 0 ? handle_cancel_of_copy(peer, frame) : handle_cancel(peer, frame);
     case FrameType::probe:
       // The operations that would take it are about to fail.
       if (failures_.obstacle_on(frame.channel)) return;
@@ -203,11 +220,17 @@ void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const s
 void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::byte> payload) {
   // The sender learns of a revocation or a close from a frame of its own.
   if (peer.in.discarding || failures_.obstacle_on(envelope.key.channel)) return;
+  if (envelope.serial != 0) {
+    const Usher::Original original = usher_.note_original(peer, envelope.id, envelope.serial);
+    if (original == Usher::Original::needless) return;
+    if (original == Usher::Original::premature) return backpressure_.refuse(peer, 0);
+    envelope.priority = std::numeric_limits<std::int32_t>::max();
+  }
   // It is not known yet which receive it should get. Only a very large cancel lasts this long.
   if (is_cancelling_on(envelope.key)) return backpressure_.refuse(peer, 0);
 
   fetches().hauls().note_message(envelope.size);
-  ReceiveQueue* const queue = matcher_.receives_for(envelope.key);
+  ReceiveQueue* const queue = receives_for(envelope);
   if (queue != nullptr && !queue->posted.front().awaits_buffer) {
     Operation& receive = queue->posted.front();
     matcher_.remove(receive);
@@ -246,6 +269,16 @@ void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::b
   }
 }
 
+ReceiveQueue* Inbox::receives_for(const Envelope& envelope) {
+  for (;; usher_.adopt_all()) {
+    ReceiveQueue* const queue = matcher_.receives_for(envelope.key);
+    if (queue == nullptr) return nullptr;
+    // No reader takes one that awaits its buffer, and the message may yet be refused.
+    Operation& first = queue->posted.front();
+    if (!first.is_urgent || first.awaits_buffer || usher_.take(first, &envelope)) return queue;
+  }
+}
+
 void Inbox::refuse(Peer& peer, std::uint64_t charge) {
   backpressure_.refuse(peer, charge);
   context_.shards.call_node();
@@ -274,6 +307,15 @@ std::unique_ptr<Arrival> Inbox::take_out(Arrival& arrival) {
   from.early_pushes -= envelope.is_pushed;
   standing_.handle_arrival_gone(envelope.key);
   return matcher_.remove(arrival);
+}
+
+void Inbox::handle_cancel_of_copy(Peer& peer, const wire::Frame& frame) {
+  // Otherwise it has matched, and its confirmation is the answer.
+  if (usher_.note_original(peer, frame.id, frame.extra) != Usher::Original::needless &&
+      !peer.leave_sent) {
+    context_.sessions.send(
+        peer, {.type = FrameType::confirm, .code = ErrorCode::cancelled, .id = frame.id});
+  }
 }
 
 /// The sender writes nothing more on the tag until it has an answer, so that can wait until all of

@@ -13,12 +13,15 @@
 
 namespace landfall::protocol {
 
+class Usher;
+
 /// The receiving side of messaging, up to the match: it matches, holds or refuses each message.
 /// Deliveries takes a receive from there to its completion.
 class Inbox {
  public:
   Inbox(const Context& context, Failures& failures, const Revocations& revocations,
-        StandingReceives& standing, Patience& patience, const PostCounts& posts, Backlog& backlog);
+        StandingReceives& standing, Usher& usher, Patience& patience, const PostCounts& posts,
+        Backlog& backlog);
 
   /// True if it now waits for its message.
   bool post(Operation& receive);
@@ -30,6 +33,8 @@ class Inbox {
   /// The later receives on its tag must be failed too. Its sender hears nothing from this.
   void fail(Operation& receive, const Obstacle& obstacle);
   void handle_frame(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload);
+  /// Matches a posted receive to a message that a reader of the urgent lane has given it.
+  void match_ahead(Operation& receive, const Envelope& envelope);
   /// Refunds it. No arrival was ever confirmed, so dropping one loses nothing.
   std::unique_ptr<Arrival> take_out(Arrival& arrival);
 
@@ -56,14 +61,19 @@ class Inbox {
   /// Cancels it and those behind it in its queue, up to `last_order`.
   void cancel_from(Operation& receive, std::uint64_t last_order);
   void handle_message(Peer& peer, Envelope envelope, std::span<const std::byte> payload);
+  /// The queue whose first receive gets the message, or null.
+  ReceiveQueue* receives_for(const Envelope& envelope);
   void refuse(Peer& peer, std::uint64_t charge);
   /// Null unless the envelope has a head. One that `is_held` gets memory of its own.
   std::unique_ptr<Head> open_head(Peer& peer, const Envelope& envelope, bool is_held);
   void handle_cancel(Peer& peer, const wire::Frame& frame);
+  /// For a message of which only an urgent copy has been sent.
+  void handle_cancel_of_copy(Peer& peer, const wire::Frame& frame);
 
   const Context& context_;
   Failures& failures_;
   StandingReceives& standing_;
+  Usher& usher_;
   Patience& patience_;
   const PostCounts& posts_;
   Backlog& backlog_;

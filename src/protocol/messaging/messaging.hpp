@@ -15,6 +15,7 @@
 #include "protocol/messaging/outbox.hpp"
 #include "protocol/messaging/revocations.hpp"
 #include "protocol/messaging/standing.hpp"
+#include "protocol/urgent/usher.hpp"
 
 namespace landfall::protocol {
 
@@ -119,6 +120,9 @@ class Messaging final : public Failures {
   [[nodiscard]] const Outbox& outbox() const { return outbox_; }
   Lookahead& lookahead() { return lookahead_; }
   Inbox& inbox() { return inbox_; }
+  Usher& usher() { return usher_; }
+  /// Whether every ending and cancel has taken its course.
+  [[nodiscard]] bool is_settled() const;
   StandingReceives& standing() { return standing_; }
   /// Whether an ended session still has operations to fail, or buffers to get back from the movers.
   [[nodiscard]] bool has_leftovers(Rank rank) const;
@@ -160,8 +164,10 @@ class Messaging final : public Failures {
   std::set<Rank> silent_members_;  ///< Since before their collective was revoked.
   CauseRef local_ending_;
   // The parts only keep these references while they are made, so some may be to later ones.
-  Outbox outbox_{context_, *this, revocations_, backlog_};
-  Inbox inbox_{context_, *this, revocations_, standing_, outbox_.patience(), posts_, backlog_};
+  Usher usher_{context_, *this};
+  Outbox outbox_{context_, *this, revocations_, usher_, backlog_};
+  Inbox inbox_{context_,           *this,  revocations_, standing_, usher_,
+               outbox_.patience(), posts_, backlog_};
   StandingReceives standing_{context_, *this, inbox_, posts_, backlog_};
   Revocations revocations_{context_, *this, inbox_.deliveries()};
   ClearPaths clear_paths_{context_.peers};

@@ -4,6 +4,7 @@
 
 #include "protocol/bulk/bulk.hpp"
 #include "protocol/messaging/revocations.hpp"
+#include "protocol/urgent/usher.hpp"
 
 namespace landfall::protocol {
 namespace {
@@ -84,18 +85,21 @@ wire::Frame header_of(const Operation& send, FrameType type) {
                     .id = send.id,
                     .size = send.size,
                     .priority = send.priority};
-  if (type == FrameType::eager || type == FrameType::announce || type == FrameType::bundled)
+  if (type == FrameType::eager || type == FrameType::announce || type == FrameType::bundled) {
     user_header_in(frame) = send.header;
+    if (send.is_urgent) wire::add_serial(frame, send.urgent->serial);
+  }
   return frame;
 }
 
 }  // namespace
 
 Outbox::Outbox(const Context& context, Failures& failures, const Revocations& revocations,
-               Backlog& backlog)
+               Usher& usher, Backlog& backlog)
     : context_(context),
       failures_(failures),
       revocations_(revocations),
+      usher_(usher),
       backlog_(backlog),
       pusher_(context) {}
 
@@ -119,7 +123,7 @@ bool Outbox::lay_out_eager(const Operation& send, wire::FrameWriter& writer) con
 bool Outbox::lay_out_block(const Operation& send, std::uint32_t bytes,
                            wire::FrameWriter& writer) const {
   wire::Frame announcement = header_of(send, FrameType::announce);
-  announcement.patient = send.patient && bytes == send.size;
+  if (send.patient && bytes == send.size) announcement.patient = 1;
   announcement.extra = send.size;
   wire::FrameWriter extended = writer;
   extended.add(announcement);
@@ -155,7 +159,10 @@ SendQueue& Outbox::enqueue(Operation& send) {
 
 void Outbox::post(Operation& send) {
   SendQueue& queue = enqueue(send);
+  if (const wire::Frame* const confirm = send.is_urgent ? usher_.note_send(send) : nullptr)
+    return take_confirm(context_.peer(send.peer()), send, *confirm);
   if (CauseRef obstacle = failures_.obstacle_to(send).cause) {
+    if (send.has_copy) send.delivery = Delivery::unknown;
     decide(send, std::move(obstacle));
     return settle(queue);
   }
@@ -353,7 +360,7 @@ void Outbox::take_back(Peer& peer, std::uint64_t sequence) {
     queue.allowance = 0;
     unschedule(queue);
     rewound.push_back(queue.key);
-    if (send.cancels_through != 0) cancel_from(send);
+    if (send.cancels_through != 0) cancel_unwritten(peer, send);
   }
   for (auto key = rewound.rbegin(); key != rewound.rend(); ++key) {
     if (SendQueue* queue = queues_.of(peer.rank()).find(*key)) settle(*queue);
@@ -382,39 +389,52 @@ void Outbox::handle_frame(Peer& peer, const wire::Frame& frame) {
 void Outbox::handle_confirm(Peer& peer, const wire::Frame& frame) {
   Operation* const send = context_.ledger.find(frame.id);
   // It is gone if its channel was revoked in the meantime.
-  if (send == nullptr || send->stage != Stage::written || send->peer() != peer.rank()) return;
+  if (send == nullptr) return usher_.keep_confirm(peer, frame);
+  const bool is_out =
+      send->stage == Stage::written || (send->stage == Stage::waiting && send->has_copy);
+  if (is_out && send->peer() == peer.rank()) take_confirm(peer, *send, frame);
+}
+
+void Outbox::take_confirm(Peer& peer, Operation& send, const wire::Frame& frame) {
   if (!revocations_.empty()) {
-    if (const CauseRef cause = revocations_.cause_for(send->channel))
-      return fail(*send, cause, false);
+    if (const CauseRef cause = revocations_.cause_for(send.channel))
+      return fail(send, cause, false);
   }
   if (frame.code == ErrorCode::cancelled) {
-    if (send->cancels_through == 0 || send->cancel_won) return;
-    if (frame.extra != cancel_has_lost) return cancel_from(*send);
-    end_cancel(*send);
-    return schedule(*send->queue);
+    if (send.cancels_through == 0 || send.cancel_won) return;
+    if (frame.extra != cancel_has_lost) return cancel_from(send);
+    end_cancel(send);
+    return schedule(*send.queue);
   }
-  SendQueue& queue = *send->queue;
+  SendQueue& queue = *send.queue;
+  if (queue.next == &send) {
+    // Its copy has been received. Any probe or allowance was for this one.
+    queue.next = successor(send);
+    queue.allowance = 0;
+    unschedule(queue);
+  }
   if (frame.code == ErrorCode::ok) {
-    if (frame.patient != 0) patience_.note_delayed_confirm(send->posted_at, context_.wall_time());
+    if (frame.patient != 0) patience_.note_delayed_confirm(send.posted_at, context_.wall_time());
     const auto& flights = peer.out.in_flight;
-    patience_.note_confirm(&flights.front() == &flights.back() && peers_with_flights_ == 1);
-    count_success(peer.counters(), *send, context_.wall_time());
-    decide(*send, nullptr);
+    if (!send.is_urgent)
+      patience_.note_confirm(&flights.front() == &flights.back() && peers_with_flights_ == 1);
+    count_success(peer.counters(), send, context_.wall_time());
+    decide(send, nullptr);
   } else if (static_cast<BadBuffer>(frame.extra) == BadBuffer::refused) {
-    decide(*send, other_end_refused());
+    decide(send, other_end_refused());
   } else if (frame.code == ErrorCode::too_large ||
              (frame.code == ErrorCode::invalid_argument &&
               static_cast<BadBuffer>(frame.extra) == BadBuffer::none)) {
-    decide(*send, wrong_size(send->size, frame.size));
+    decide(send, wrong_size(send.size, frame.size));
   } else if (frame.code == ErrorCode::invalid_argument) {
-    decide(*send, bad_buffer(*send, static_cast<BadBuffer>(frame.extra)));
+    decide(send, bad_buffer(send, static_cast<BadBuffer>(frame.extra)));
   } else if (frame.code == ErrorCode::no_room) {
-    decide(*send, make_cause(frame.code, "the receiver is out of memory for the message"));
+    decide(send, make_cause(frame.code, "the receiver is out of memory for the message"));
   } else if (frame.code != ErrorCode::rejected && !context_.is_self(peer)) {
-    send->delivery = Delivery::unknown;
+    send.delivery = Delivery::unknown;
     return context_.sessions.give_up(peer, "it sent a confirmation that makes no sense");
   } else {
-    decide(*send, make_cause(frame.code));
+    decide(send, make_cause(frame.code));
   }
   settle(queue);
 }
@@ -435,11 +455,20 @@ void Outbox::cancel(Operation& send) {
   Peer& peer = context_.peer(send.peer());
   ++queue.cancels;
   ++peer.out.cancels;
-  if (send.stage == Stage::waiting) return cancel_from(send);
+  if (send.stage == Stage::waiting) return cancel_unwritten(peer, send);
   // Only the receiver can tell. It answers, unless the confirmation is on its way.
   schedule(queue);
   wire::Frame frame = header_of(send, FrameType::cancel);
   frame.size = send.sequence;
+  context_.sessions.send(peer, frame);
+}
+
+/// Only the receiver can tell whether a copy has matched.
+void Outbox::cancel_unwritten(Peer& peer, Operation& send) {
+  if (!send.has_copy || send.cancel_won) return cancel_from(send);
+  schedule(*send.queue);
+  wire::Frame frame = header_of(send, FrameType::cancel);
+  frame.extra = send.urgent->serial;
   context_.sessions.send(peer, frame);
 }
 
@@ -490,7 +519,8 @@ void Outbox::end_cancel(Operation& send) {
 
 void Outbox::fail(Operation& send, const CauseRef& cause, bool certain) {
   if (send.stage == Stage::decided) return;
-  if (send.stage == Stage::written && !certain) send.delivery = Delivery::unknown;
+  if ((send.stage == Stage::written || send.has_copy) && !certain)
+    send.delivery = Delivery::unknown;
   SendQueue& queue = *send.queue;
   queue.next = nullptr;
   decide(send, cause);

@@ -10,6 +10,7 @@
 namespace landfall::protocol {
 
 class Revocations;
+class Usher;
 
 /// The sending side of messaging.
 ///
@@ -19,7 +20,7 @@ class Revocations;
 /// receive for it, and for everything with `resume` when it has room again.
 class Outbox {
  public:
-  Outbox(const Context& context, Failures& failures, const Revocations& revocations,
+  Outbox(const Context& context, Failures& failures, const Revocations& revocations, Usher& usher,
          Backlog& backlog);
 
   void post(Operation& send);
@@ -79,7 +80,9 @@ class Outbox {
   /// Takes back every message and probe from `sequence` on.
   void take_back(Peer& peer, std::uint64_t sequence);
   void handle_confirm(Peer& peer, const wire::Frame& frame);
+  void take_confirm(Peer& peer, Operation& send, const wire::Frame& frame);
   void handle_want(Peer& peer, const wire::Frame& frame);
+  void cancel_unwritten(Peer& peer, Operation& send);
   void cancel_from(Operation& first);
   Operation* cancel_next(Operation& send);
   void end_cancel(Operation& send);
@@ -92,6 +95,7 @@ class Outbox {
   const Context& context_;
   Failures& failures_;
   const Revocations& revocations_;
+  Usher& usher_;
   Backlog& backlog_;
   PerSlice<Table<SendQueue>> queues_{context_.shards};
   List<SendQueue, &SendQueue::in_line> held_;  ///< While a replacement catches up.

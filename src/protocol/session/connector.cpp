@@ -37,6 +37,14 @@ void Connector::dial_control(Rank rank) {
   if (contacts_[rank].state == Contact::State::idle) enqueue(rank);
 }
 
+bool Connector::dial_urgent(Rank rank) {
+  if (has_hung_up_ || handshakes_.dials() >= window / 4) return false;
+  SocketBudget::Ticket ticket = sockets_.take(config_.sockets.comfortable_data());
+  if (!ticket) return false;
+  start(rank, Purpose::urgent, std::move(ticket));
+  return true;
+}
+
 void Connector::redial_control(Rank rank) {
   if (contacts_[rank].state == Contact::State::idle && handshakes_.may_add_load()) enqueue(rank);
 }
@@ -121,10 +129,10 @@ void Connector::abandon(Rank rank, std::optional<Purpose> purpose) {
     return withdraw(rank);
   }
   handshakes_.abandon([&](const Attempt& attempt) {
-    return attempt.rank == rank && attempt.purpose <= Purpose::bulk &&
-           attempt.purpose == purpose.value_or(attempt.purpose);
+    return attempt.rank == rank &&
+           (purpose ? attempt.purpose == purpose : attempt.purpose <= Purpose::bulk);
   });
-  if (purpose == Purpose::bulk) return;
+  if (purpose > Purpose::control) return;
   withdraw(rank);
   contacts_[rank].not_before = {};
 }
@@ -247,6 +255,7 @@ void Connector::start(Rank rank, Purpose purpose, SocketBudget::Ticket ticket,
 }
 
 void Connector::dial_rival(const wire::Greeting& mine, Token first, bool /*is_connected*/) {
+  if (mine.purpose == Purpose::urgent) return;
   const std::optional<Call> prepared = client_.prepare_dial(mine.target_rank, mine.purpose);
   if (!prepared || contacts_[mine.target_rank].is_suspected) return;
   note_trouble(mine.target_rank);

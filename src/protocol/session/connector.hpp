@@ -50,6 +50,12 @@ class Connector final : Handshakes::Owner {
     return contacts_[rank].state == Contact::State::queued;
   }
   void dial_bulk(Rank rank) { bulk_queue_.emplace_back(rank, 0); }
+  /// It waits in no line, and gets no rival. False if there is no room for it now.
+  bool dial_urgent(Rank rank);
+  /// For connections that only save time.
+  [[nodiscard]] bool has_sockets_to_spare() const {
+    return sockets_.used() < config_.sockets.data / 2 && excess_sockets() == 0;
+  }
   /// For a connection that has stalled. They may decline, if hosts are busy.
   void redial_control(Rank rank);
   void withdraw_redial(Rank rank);

@@ -6,6 +6,7 @@
 #include "protocol/messaging/messaging.hpp"
 #include "protocol/session/connector.hpp"
 #include "protocol/session/sessions.hpp"
+#include "protocol/urgent/pipes.hpp"
 
 namespace landfall::protocol {
 namespace {
@@ -110,6 +111,7 @@ void Links::drop(Peer& peer) {
     peer.abandoned_link = std::move(peer.link);
   }
   peer.link.reset();
+  sessions_.pipes().drop(peer.rank());
   messaging_.handle_link_dropped(peer);
 }
 
@@ -262,6 +264,7 @@ void Links::flush(Peer& peer) {
     write_stream(peer, writer);
     wire::seal_all(writer.bytes(), 0);
     take_frames(peer, writer.bytes());
+    if (messaging_.usher().owes_a_delivery()) context_.ledger.deliver(context_.host);
     peer.stream.acknowledge(peer.stream.sent);
     messaging_.handle_acknowledged(peer);
     if (has_output(peer)) mark_dirty(peer);

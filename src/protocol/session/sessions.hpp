@@ -13,6 +13,7 @@ namespace landfall::protocol {
 class Endings;
 class Links;
 class Messaging;
+class Pipes;
 class Signs;
 class Views;
 class Watchlist;
@@ -27,7 +28,7 @@ class Watchlist;
 class Sessions final : public Connector::Client {
  public:
   Sessions(const NodeContext& context, Links& links, Connector& connector, Messaging& messaging,
-           Watchlist& watchlist, Views& views, Signs& signs, Endings& endings);
+           Watchlist& watchlist, Views& views, Signs& signs, Endings& endings, Pipes& pipes);
   /// Once the engine is whole: marks the ranks that are vacant from the start as lost.
   void start();
 
@@ -101,6 +102,7 @@ class Sessions final : public Connector::Client {
   /// Ends what remains once the farewells are over. Returns whether they are.
   bool finish_closing();
 
+  Pipes& pipes() { return pipes_; }
   TileTroubles& tile_troubles() { return tile_troubles_; }
   void set_handler(PeerEventHandler handler);
   /// Set once the node is closing or has been replaced.
@@ -143,6 +145,7 @@ class Sessions final : public Connector::Client {
   Views& views_;
   Signs& signs_;
   Endings& endings_;
+  Pipes& pipes_;
   TileTroubles tile_troubles_;
   PeerRepairs peer_repairs_{context_.config};
   std::shared_ptr<const PeerEventHandler> handler_;

@@ -14,6 +14,7 @@
 #include "protocol/session/signs.hpp"
 #include "protocol/session/views.hpp"
 #include "protocol/session/watchlist.hpp"
+#include "protocol/urgent/pipes.hpp"
 
 namespace landfall::protocol {
 
@@ -24,7 +25,7 @@ constexpr const char* is_retired = "its process has ended or is being replaced, 
 
 Sessions::Sessions(const NodeContext& context, Links& links, Connector& connector,
                    Messaging& messaging, Watchlist& watchlist, Views& views, Signs& signs,
-                   Endings& endings)
+                   Endings& endings, Pipes& pipes)
     : context_(context),
       links_(links),
       connector_(connector),
@@ -33,6 +34,7 @@ Sessions::Sessions(const NodeContext& context, Links& links, Connector& connecto
       views_(views),
       signs_(signs),
       endings_(endings),
+      pipes_(pipes),
       tile_troubles_(context.config) {}
 
 void Sessions::start() {
@@ -48,7 +50,7 @@ void Sessions::start() {
 std::optional<Connector::Call> Sessions::prepare_dial(Rank rank, Purpose purpose) {
   const Peer& peer = context_.peer(rank);
   const bool is_retry = purpose == Purpose::control && peer.link && peer.link->is_stalled;
-  const bool is_wanted = purpose == Purpose::bulk
+  const bool is_wanted = purpose != Purpose::control
                              ? peer.is_live()
                              : (!peer.link || is_retry) && links_.is_wanted(peer);
   if (!is_wanted || closed_) return std::nullopt;
@@ -81,6 +83,7 @@ wire::Letter Sessions::answer(const wire::Greeting& greeting) {
     return {answer, context_.host.status_report(context_.reporter.snapshot())};
   }
   if (greeting.purpose == Purpose::handover) return answer_handover(greeting, answer);
+  if (greeting.purpose == Purpose::urgent) return {pipes_.answer(greeting, answer)};
   answer.verdict = judge(greeting, answer);
   if (answer.verdict == Verdict::running) return {answer, members()};
   if (answer.verdict == Verdict::lost) {
@@ -243,6 +246,7 @@ void Sessions::handle_greeted(Greeted greeted) {
       greeted.theirs.session == static_cast<std::uint64_t>(wire::Question::copies)) {
     handovers_.warn(greeted.report);
   }
+  if (purpose == Purpose::urgent) return pipes_.handle_greeted(std::move(greeted));
   if (purpose > Purpose::bulk) return;
   Peer& peer = context_.peer(greeted.mine.target_rank);
   watchlist_.attend(peer.rank());
@@ -306,7 +310,7 @@ void Sessions::handle_shortage(const std::string& why) {
 
 void Sessions::handle_dial_step(const wire::Greeting& mine, Duration took) {
   // After a quick step, the next comes before the next tick, or not at all.
-  if (took < context_.config.pace() / 2) return;
+  if (took < context_.config.pace() / 2 || mine.purpose == Purpose::urgent) return;
   const Rank rank = mine.target_rank;
   if (mine.purpose == Purpose::control)
     return context_.peer(rank).stall.note_step(context_.now(), took, context_.config);
@@ -315,6 +319,7 @@ void Sessions::handle_dial_step(const wire::Greeting& mine, Duration took) {
 }
 
 void Sessions::handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) {
+  if (mine.purpose == Purpose::urgent) return pipes_.handle_dial_failed(mine.target_rank, failure);
   Peer& peer = context_.peer(mine.target_rank);
   if (failure.kind == DialFailure::Kind::busy) handle_dial_step(mine, 2 * context_.config.pace());
   if (mine.purpose == Purpose::bulk) {

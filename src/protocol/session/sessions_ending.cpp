@@ -11,6 +11,7 @@
 #include "protocol/session/sessions.hpp"
 #include "protocol/session/views.hpp"
 #include "protocol/session/watchlist.hpp"
+#include "protocol/urgent/pipes.hpp"
 
 namespace landfall::protocol {
 
@@ -190,6 +191,8 @@ void Sessions::lose(Peer& peer, const std::string& evidence, bool send_notice) {
 
 void Sessions::end(Peer& peer, PeerState state, const CauseRef& cause, bool certain) {
   links_.recall(peer);
+  messaging_.usher().recall();
+  pipes_.drop(peer.rank());
   const bool was_live = peer.is_live();
   set_state(peer, state);
   peer.cause = cause;
@@ -222,6 +225,7 @@ void Sessions::disconnect(Peer& peer) {
 
 void Sessions::be_replaced(bool is_planned) {
   if (std::exchange(is_replaced_, true)) return;
+  messaging_.usher().recall();
   context_.tell_health(std::mem_fn(&Health::fall_silent));
   links_.mark_all_dirty();
   if (!is_closing()) {
@@ -242,6 +246,7 @@ void Sessions::be_replaced(bool is_planned) {
 }
 
 void Sessions::begin_exit(bool closes) {
+  messaging_.usher().recall();
   for (Peer& peer : context_.peers.in_use()) {
     links_.recall(peer);
     messaging_.outbox().give_back_buffers(peer);
@@ -260,6 +265,7 @@ void Sessions::begin_exit(bool closes) {
 
 void Sessions::begin_closing(Duration time_spent) {
   if (is_closing()) return;
+  messaging_.usher().recall();
   messaging_.settle_receives();
   links_.mark_all_dirty();
   closing_since_ = context_.now();
@@ -329,7 +335,8 @@ void Sessions::handle_departure(Peer& peer) {
   peer.has_left = true;
   links_.recall(peer);
   // Its last confirmations may be on their way, and then its own `leave` or its silence decides.
-  if (peer.is_live() && !peer.link && !peer.out.has_unconfirmed()) {
+  if (peer.is_live() && !peer.link && !peer.out.has_unconfirmed() &&
+      !messaging_.usher().has_copies_for(peer)) {
     end(peer, PeerState::left, make_cause(ErrorCode::peer_left), true);
   } else if (peer.is_live()) {
     links_.mark_dirty(peer);

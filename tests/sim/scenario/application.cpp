@@ -46,6 +46,9 @@ Application::Application(Stage& stage, Life& life, Station& station, const proto
   process_->post([this](Engine& engine) {
     engine.sessions().set_handler([this](const PeerEvent& event) { handle_event(event); });
   });
+  for (ChannelId channel = 0; channel < 2 && habits_.has_urgent_channels; ++channel) {
+    if (!world_.random.one_in(6)) make_urgent(channel);
+  }
 }
 
 Application::~Application() = default;
@@ -227,16 +230,21 @@ void Application::cancel_something() {
   const Posted chosen = world_.random.one_in(2) ? pending.back() : world_.random.pick_from(pending);
   chosen.record->cancelled = std::min(chosen.record->cancelled, stage_.moment());
   world_.trace("{} cancels op {}", life_.name(), chosen.record->number);
-  process_->post([id = chosen.id](Engine& engine) { engine.cancel(id); });
+  process_->post_ending([id = chosen.id](Engine& engine) { engine.cancel(id); });
 }
 
 void Application::revoke(ChannelId channel) {
   if (life_.crashed) return;
   world_.trace("{} revokes channel {}", life_.name(), channel);
   stage_.history.revocations.push_back({&life_, channel, stage_.moment()});
-  process_->post([channel, rank = life_.rank](Engine& engine) {
+  process_->post_ending([channel, rank = life_.rank](Engine& engine) {
     engine.revocations().revoke(channel, rank, "why");
   });
+}
+
+void Application::make_urgent(ChannelId channel) {
+  world_.trace("{} makes channel {} urgent", life_.name(), channel);
+  process_->make_urgent(channel);
 }
 
 void Application::drop_handler() {
@@ -255,7 +263,7 @@ void Application::close() {
     world_.trace("{} closes", life_.name());
     life_.closing = stage_.moment();
   }
-  process_->post([](Engine& engine) { engine.sessions().begin_closing(); });
+  process_->post_ending([](Engine& engine) { engine.sessions().begin_closing(); });
 }
 
 void Application::crash(Station::State state) {

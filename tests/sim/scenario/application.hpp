@@ -18,6 +18,7 @@ class Process;
 struct Habits {
   Duration longest_hold = 1ms;  ///< Of a subscription's message, or an undecided offer.
   unsigned readmits_in_four = 4;
+  bool has_urgent_channels = false;  ///< Most processes declare them at once, some late or never.
 };
 
 /// The program in one process. It posts as Node and Channel do, and records all that it sees.
@@ -32,6 +33,7 @@ class Application {
   /// Cancels one of its pending operations.
   void cancel_something();
   void revoke(ChannelId channel);
+  void make_urgent(ChannelId channel);
   void watch(const Sources& peers);
   /// From now on it hears no peer events, and so readmits nobody.
   void drop_handler();

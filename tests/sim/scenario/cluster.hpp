@@ -22,6 +22,7 @@ class Cluster {
   std::deque<Application>& applications() { return applications_; }
   [[nodiscard]] Rank size() const { return stage_.history.size; }
   [[nodiscard]] const protocol::Config& config() const { return config_; }
+  [[nodiscard]] const Habits& habits() const { return habits_; }
   /// The last process of that rank to have joined.
   Application& latest(Rank rank) { return *latest_[rank]; }
   /// Whether a fault is still in force, or a replacement still joining.

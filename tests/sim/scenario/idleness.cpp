@@ -55,7 +55,9 @@ Verdict measure(Cluster& cluster) {
     }
   }
   Verdict verdict;
-  const std::uint32_t idle_sockets = 4 * cluster.config().watched_each_way + 4;
+  // A neighbour keeps its health and control connections, and one each way for urgent channels.
+  const std::uint32_t for_a_neighbour = cluster.habits().has_urgent_channels ? 4 : 2;
+  const std::uint32_t idle_sockets = for_a_neighbour * 2 * cluster.config().watched_each_way + 4;
   for (const auto& [application, dials_before, sockets] : usages) {
     const Life& life = application->life();
     const std::uint64_t dials = application->station().dials - dials_before;

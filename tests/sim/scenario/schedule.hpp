@@ -18,6 +18,7 @@ struct Settings {
 Settings choose_settings(World& world);
 Settings choose_large_settings(World& world);
 void favour_bundles(World& world, Settings& settings);
+void favour_urgent_channels(World& world, Settings& settings);
 /// Now and then, for some of the ranks.
 std::map<Rank, Duration> choose_long_timeouts(World& world, Rank size);
 

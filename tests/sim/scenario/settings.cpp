@@ -72,6 +72,12 @@ void favour_bundles(World& world, Settings& settings) {
   settings.config.bundles.fewest_members = world.random.pick({1U, 2U, 4U});
 }
 
+void favour_urgent_channels(World& world, Settings& settings) {
+  settings.has_runs = true;
+  settings.habits.has_urgent_channels = true;
+  world.physics.reader_stall_odds = world.random.pick({0U, 10U, 2U});
+}
+
 std::map<Rank, Duration> choose_long_timeouts(World& world, Rank size) {
   std::map<Rank, Duration> timeouts;
   if (!world.random.one_in(6)) return timeouts;

@@ -16,6 +16,7 @@ class WorkPlanner {
         moments_(moments),
         largest_bytes_(settings.largest_message_bytes),
         has_runs_(settings.has_runs),
+        has_urgent_channels_(settings.habits.has_urgent_channels),
         last_(*std::ranges::max_element(moments)) {}
 
   Time plan() {
@@ -34,6 +35,9 @@ class WorkPlanner {
     if (random_.one_in(8)) {
       at(some_time(), some_rank(),
          [](Application& application) { application.watch(Sources::any()); });
+    }
+    if (has_urgent_channels_) {
+      at(some_time(), some_rank(), [](Application& application) { application.make_urgent(0); });
     }
     return last_;
   }
@@ -170,6 +174,7 @@ class WorkPlanner {
   const std::vector<Time>& moments_;
   const std::uint64_t largest_bytes_;
   const bool has_runs_;
+  const bool has_urgent_channels_;
   Time last_;
   const Duration scatter_ = random_.pick<Duration>({200us, 20ms, 1s});
   const Tag tags_ = random_.pick({1, 2, 8});

@@ -13,6 +13,7 @@ void expect_sound(std::uint64_t seed, Scale scale = Scale::ordinary, bool has_sh
                 << (has_shards ? " --shards" : "") << (scale == Scale::large ? " --large" : "")
                 << (scale == Scale::flows ? " --flows" : "")
                 << (scale == Scale::bundles ? " --bundles" : "")
+                << (scale == Scale::urgent ? " --urgent" : "")
                 << (scale == Scale::views ? " --views" : "")
                 << (scale == Scale::blame ? " --blame" : "");
 }
@@ -98,6 +99,11 @@ TEST(SchedulesOfFlows, KeepEveryPromise) {
 
 TEST(SchedulesOfBundles, KeepEveryPromise) {
   for (int seed = 1; seed <= seeds_in_a_test; ++seed) expect_sound(seed, Scale::bundles);
+}
+
+TEST(SchedulesOfUrgentChannels, KeepEveryPromise) {
+  for (int seed = 1; seed <= seeds_in_a_test; ++seed)
+    expect_sound(seed, Scale::urgent, /*has_shards=*/seed % 4 == 0);
 }
 
 TEST(SchedulesWithShards, KeepEveryPromise) {

@@ -12,8 +12,9 @@ namespace {
 
 using wire::FrameType;
 
-constexpr std::array purposes{"control", "bulk",  "join",      "fence", "health",
-                              "log",     "trial", "call_back", "relay", "status"};
+constexpr std::array purposes{"control", "bulk",     "join",      "fence", "health",
+                              "log",     "trial",    "call_back", "relay", "status",
+                              "roster",  "handover", "urgent"};
 constexpr std::array verdicts{"accepted", "joining",    "running",   "busy",
                               "crossed",  "not_yet",    "lost",      "left",
                               "replaced", "wrong_peer", "unattended"};

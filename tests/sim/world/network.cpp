@@ -22,6 +22,7 @@ class Descriptor final : public protocol::Socket {
   Moved read(std::span<const iovec> into) override { return tcp_.read(into); }
   Moved write(std::span<const iovec> from) override { return tcp_.write(from); }
   void watch(protocol::LoopIndex loop, protocol::Token token, bool writable) override {
+    if (loop == protocol::urgent_loop) return tcp_.watch(loops_.end()[-2], token, writable);
     const bool is_health = loop == protocol::health_loop;
     if (loop != protocol::control_loop && !is_health) tcp_.mark_as_bulk();
     tcp_.watch(is_health ? loops_.back() : loops_[loop], token, writable);

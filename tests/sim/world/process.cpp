@@ -36,6 +36,7 @@ Process::Process(Network& network, Station& station, const protocol::Config& con
     const auto turn = [this, index](const Loop::Events& events) { take_turn_of(index, events); };
     loops_.push_back(&shards_.emplace_back(Shard{Loop(world_, turn)}).loop);
   }
+  loops_.push_back(&urgent_readers_.loop());
   loops_.push_back(&health_.loop());
   // A small job's queues are shallow, so only very short turns leave work deferred.
   constexpr std::array steps_per_turn{1U, 3U, 16U, 1024U};
@@ -166,8 +167,25 @@ void Process::copy_aside(Operation& operation) {
   });
 }
 
+void Process::make_urgent(ChannelId channel) {
+  protocol::Usher& usher = engine_.usher();
+  if (usher.lane() == nullptr) usher.make_lane(urgent_readers_);
+  usher.lane()->declare(channel);
+  post([channel](Engine& engine) { engine.usher().review(channel); });
+}
+
+void Process::post_ending(Function<void(Engine&)> command) {
+  post(engine_.usher().ahead_of_copies(std::move(command)));
+}
+
 void Process::post(Operation& operation) {
   operation.posted_at = world_.now();
+  protocol::UrgentLane* const lane = engine_.usher().lane();
+  if (operation.kind <= Operation::Kind::receive && lane != nullptr &&
+      lane->is_urgent(operation.channel)) {
+    lane->post(operation, [&] { post([&operation](Engine& engine) { engine.post(operation); }); });
+    return;
+  }
   if (operation.kind == Operation::Kind::send) {
     operation.patient = engine_.outbox().patience().note_post(operation.posted_at);
     // Callbacks run inside a turn here, so they stand for workers that post during one.

@@ -6,6 +6,7 @@
 #include "tests/sim/world/health_loop.hpp"
 #include "tests/sim/world/movers.hpp"
 #include "tests/sim/world/network.hpp"
+#include "tests/sim/world/urgent_readers.hpp"
 
 namespace landfall::sim {
 
@@ -19,6 +20,9 @@ class Process final : public protocol::EngineHost {
   void post(protocol::Operation& operation);
   /// With a `peer`, the command concerns no other, and may run in its shard.
   void post(Function<void(protocol::Engine&)> command, Rank peer = protocol::no_peer);
+  void make_urgent(ChannelId channel);
+  /// For a cancel, a revocation or a close, which no urgent message may overtake.
+  void post_ending(Function<void(protocol::Engine&)> command);
   /// Runs `action` now, or when the process is no longer paused.
   void when_awake(Function<void()> action);
   void set_paused(bool paused);
@@ -86,6 +90,7 @@ class Process final : public protocol::EngineHost {
   Station& station_;
   Loop loop_;
   std::vector<Loop*> loops_{&loop_};
+  UrgentReaders urgent_readers_{world_, *this};
   protocol::SharedState shared_;
   protocol::Engine engine_;
   Movers movers_;

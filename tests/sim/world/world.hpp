@@ -24,6 +24,7 @@ struct Physics {
   unsigned mover_stall_odds = 0;
   unsigned writer_stall_odds = 0;
   unsigned leader_stall_odds = 0;
+  unsigned reader_stall_odds = 0;  ///< Of the urgent lane.
   bool has_two_networks = false;
   bool has_shards = false;  ///< Each process then draws how many.
 };

@@ -1,0 +1,108 @@
+// Urgent channels on real threads. None of it exists until a channel is declared urgent.
+
+#include "net/control_loop.hpp"
+#include "net/progress_thread.hpp"
+#include "net/urgent_readers.hpp"
+
+namespace landfall::net {
+
+using namespace std::chrono_literals;
+using protocol::Engine;
+using protocol::Operation;
+using protocol::UrgentLane;
+
+struct ControlLoop::Urgency final : protocol::UrgentHost {
+  explicit Urgency(ControlLoop& its_loop)
+      : loop(its_loop),
+        readers(loop.network_, loop.queue_, loop.engine_.usher(), [this] { return cores(); }) {}
+
+  /// The control thread has the process's, unless it is pinned.
+  [[nodiscard]] std::vector<unsigned> cores() const {
+    return loop.is_pinned_ ? loop.first_cores_ : os::allowed_cores(loop.crowding_.control_thread());
+  }
+
+  Clocks clocks() override { return loop.clocks(); }
+  void call_engine() override {
+    loop.mailbox_.end_pause();
+    loop.mailbox_.post_notice(Job::from({}));
+  }
+  void hurry_engine(Rank peer) override { loop.hurry(peer); }
+
+  ControlLoop& loop;
+  UrgentReaders readers;
+};
+
+void ControlLoop::make_urgent(ChannelId channel) {
+  {
+    const std::lock_guard lock(urgency_mutex_);
+    if (!urgency_) {
+      if (!may_start_readers_) return;
+      auto urgency = std::make_unique<Urgency>(*this);
+      engine_.usher().make_lane(*urgency);
+      urgency_ = {urgency.release(), [](Urgency* own) { delete own; }};
+    }
+  }
+  if (!is_urgent(channel))
+    abort_on_exception([&] { declare_urgent(*engine_.usher().lane(), channel); });
+}
+
+void ControlLoop::declare_urgent(UrgentLane& lane, ChannelId channel) {
+  lane.declare(channel);
+  post([channel](Engine& engine) { engine.usher().review(channel); });
+}
+
+void ControlLoop::stop_urgent_readers() {
+  const std::lock_guard lock(urgency_mutex_);
+  may_start_readers_ = false;
+  if (urgency_) urgency_->readers.stop();
+}
+
+bool ControlLoop::is_urgent(ChannelId channel) {
+  UrgentLane* const lane = engine_.usher().lane();
+  return lane != nullptr && lane->is_urgent(channel);
+}
+
+void ControlLoop::post_urgent(UrgentLane& lane, Operation& operation) {
+  const protocol::Time now = operation.posted_at = os::ElapsedClock::now();
+  const bool is_send = operation.kind == Operation::Kind::send;
+  const Rank peer = is_send ? operation.peer() : 0;
+  if (operation.is_inner || operation.at_once || !operation.needs_a_worker || is_own_thread())
+    hand_offs_->note_work_without_workers(now);
+  const protocol::ClearPaths& paths = engine_.messaging().clear_paths();
+  const protocol::ClearPaths::Era era = paths.era();
+  const bool can_wait = !is_send && paths.is_clear(operation, era);
+  Mailbox::leave_trail(operation);
+  operation.engine = &engine_;
+  operation.action = [](Operation& posted) {
+    abort_on_exception([&] { posted.engine->post(posted); });
+  };
+  const bool is_pressing = lane.post(operation, [&] { mailbox_.add(&operation); });
+  if (is_send) mailbox_.note_send_to(peer);
+  if (!mailbox_.note_post(can_wait && !is_pressing && paths.era() == era)) return run_after_end();
+  if (is_pressing && is_grouping_) mailbox_.end_pause();
+  if (is_pressing) prompt_rescheduling(now);
+}
+
+void ControlLoop::hurry(Rank peer) {
+  // The original follows its copy by a turn of the sender's engine.
+  const protocol::Time now = os::ElapsedClock::now();
+  hand_offs_->note_tile(now);
+  mailbox_.hurry(now + 500us);
+  if (Mailbox* const shard = shard_loops_.mailbox_for(peer)) shard->hurry(now + 500us);
+}
+
+void ControlLoop::post_ending(Function<void(Engine&)> command) {
+  post(engine_.usher().ahead_of_copies(std::move(command)));
+}
+
+void ControlLoop::post_cancel(std::uint64_t id) {
+  const auto cancel = [id](Engine& engine) { engine.cancel(id); };
+  UrgentLane* const lane = engine_.usher().lane();
+  lane != nullptr && lane->has_operation(id) ? post_ending(cancel) : post(cancel);
+}
+
+void ControlLoop::stop_overtaking() {
+  if (UrgentLane* const lane = engine_.usher().lane()) lane->hold();
+}
+
+}  // namespace landfall::net

@@ -1,0 +1,305 @@
+#include <netinet/in.h>
+#include <sys/mman.h>
+
+#include <deque>
+#include <filesystem>
+#include <fstream>
+#include <semaphore>
+#include <thread>
+
+#include "tests/api/routes.hpp"
+
+namespace landfall::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+constexpr ChannelId urgent_id = 5;
+
+/// Keeps a node's engine inside a turn, so that only the urgent lane can deliver anything.
+class StoppedEngine {
+ public:
+  explicit StoppedEngine(const Node& node) {
+    const Channel own = node.channel(99);
+    own.receive(node.rank(), 0, MutableBuffer(),
+                [gates = gates_](const Completion&) {
+                  gates->entered.release();
+                  gates->left.acquire();
+                },
+                {.at_once = true});
+    own.send(node.rank(), 0, ConstBuffer(), [](const Completion&) {});
+    gates_->entered.acquire();
+  }
+  StoppedEngine(const StoppedEngine&) = delete;
+  StoppedEngine& operator=(const StoppedEngine&) = delete;
+  ~StoppedEngine() { gates_->left.release(); }
+
+ private:
+  struct Gates {
+    std::binary_semaphore entered{0};
+    std::binary_semaphore left{0};
+  };
+  std::shared_ptr<Gates> gates_ = std::make_shared<Gates>();
+};
+
+/// The DSCP of each of this process's sockets that has the priority of urgent channels.
+std::vector<int> marks_of_urgent_sockets() {
+  std::vector<int> marks;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const auto option = [socket = std::stoi(entry.path().filename())](int level, int name) {
+      int value = 0;
+      socklen_t length = sizeof value;
+      getsockopt(socket, level, name, &value, &length);
+      return value;
+    };
+    if (option(SOL_SOCKET, SO_PRIORITY) == 6) marks.push_back(option(IPPROTO_IP, IP_TOS) >> 2);
+  }
+  return marks;
+}
+
+long readers() {
+  return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/task"),
+                               [](const auto& thread) {
+                                 std::string name;
+                                 std::ifstream(thread.path() / "comm") >> name;
+                                 return name == "lf-urgent";
+                               });
+}
+
+Channel urgent_channel(const Node& node) {
+  Channel channel = node.channel(urgent_id);
+  channel.make_urgent();
+  return channel;
+}
+
+/// Sends until both ends of the pair's urgent connection are there.
+void connect(const Channel& from, const Channel& to) {
+  const std::size_t before = marks_of_urgent_sockets().size();
+  ASSERT_TRUE(eventually([&] {
+    const auto received = receive(to, from.rank(), 0, 0);
+    return send(from, to.rank(), 0, {}).wait().ok() && received.holds(0) &&
+           marks_of_urgent_sockets().size() >= before + 2;
+  }));
+}
+
+class Urgent : public testing::Test {
+ protected:
+  explicit Urgent(Configure configure = {}) : nodes_(3, std::move(configure)) {}
+  void SetUp() override { connect(sender_, receiver_); }
+
+  Transfer send_one(std::uint64_t seed = 0) {
+    return send(sender_, 1, tag, pattern(eager_size, seed));
+  }
+  Transfer receive_one(const Sources& sources = 0) {
+    return receive(receiver_, sources, tag, eager_size);
+  }
+
+  Nodes nodes_;
+  Channel sender_ = urgent_channel(nodes_[0]);
+  Channel receiver_ = urgent_channel(nodes_[1]);
+};
+
+TEST_F(Urgent, MessagesPassBothEnginesInOrderAndArriveOnce) {
+  std::vector<Transfer> sent;
+  {
+    const StoppedEngine senders(nodes_[0]);
+    const StoppedEngine receivers(nodes_[1]);
+    const std::array received{receive_one(), receive_one(Sources::any()), receive_one()};
+    for (std::size_t i = 0; i < received.size(); ++i) sent.push_back(send_one(i));
+    for (std::size_t i = 0; i < received.size(); ++i) EXPECT_TRUE(received[i].holds(eager_size, i));
+  }
+  for (const Transfer& each : sent) EXPECT_THAT(each.wait(), Succeeded());
+  const auto next = receive_one();
+  EXPECT_THAT(send_one(9).wait(), Succeeded());
+  EXPECT_TRUE(next.holds(eager_size, 9));
+}
+
+TEST_F(Urgent, TheLargestMessagePassesWithItsHeader) {
+  const StoppedEngine stopped(nodes_[1]);
+  const auto received = receive(receiver_, 0, tag, max_urgent_bytes);
+  send(sender_, 1, tag, pattern(max_urgent_bytes), {.header = 77});
+  EXPECT_TRUE(received.holds(max_urgent_bytes));
+  EXPECT_EQ(received.wait().header, 77);
+}
+
+TEST_F(Urgent, ALargerMessageIsRefusedByNameAndShiftsNothing) {
+  const auto first = receive(receiver_, 0, tag, 2 * max_urgent_bytes);
+  const auto second = receive_one();
+  const auto refused = send(sender_, 1, tag, pattern(max_urgent_bytes + 1));
+  EXPECT_THAT(send_one().wait(), Succeeded());
+  EXPECT_THAT(refused.wait(), UndeliveredWith(ErrorCode::too_large));
+  EXPECT_THAT(refused.wait().error.message, HasSubstr("an urgent channel takes at most 32768"));
+  EXPECT_THAT(first.wait(), FailedWith(ErrorCode::invalid_argument));
+  EXPECT_TRUE(second.holds(eager_size));
+  EXPECT_EQ(sender_.send_copy(1, tag, refused.buffer()), ErrorCode::too_large);
+}
+
+TEST_F(Urgent, AMessageDoesNotPassAnEarlyOneOfItsTag) {
+  const auto early = send_one(1);
+  ASSERT_TRUE(eventually([&] { return inspect(nodes_[1]).early_bytes > 0; }));
+  std::vector<Transfer> received;
+  {
+    const StoppedEngine stopped(nodes_[1]);
+    received = {receive_one(), receive_one()};
+    send_one(2);
+    EXPECT_TRUE(received[0].stays_pending());
+  }
+  EXPECT_TRUE(received[0].holds(eager_size, 1));
+  EXPECT_TRUE(received[1].holds(eager_size, 2));
+}
+
+TEST_F(Urgent, AMessageDoesNotPassAReceiveThatWasPostedBeforeTheDeclaration) {
+  const Channel from = sender_.channel(6);
+  const Channel to = receiver_.channel(6);
+  const auto first = receive(to, 0, tag, eager_size);
+  from.make_urgent();
+  to.make_urgent();
+  const auto second = receive(to, 0, tag, eager_size);
+  for (const Rank rank : {0, 0, 1, 1}) inspect(nodes_[rank]);
+  EXPECT_THAT(send(from, 1, tag, pattern(eager_size, 1)).wait(), Succeeded());
+  EXPECT_THAT(send(from, 1, tag, pattern(eager_size, 2)).wait(), Succeeded());
+  EXPECT_TRUE(first.holds(eager_size, 1));
+  EXPECT_TRUE(second.holds(eager_size, 2));
+}
+
+TEST_F(Urgent, AMessageDoesNotPassACancelOrARevocation) {
+  for (const ErrorCode code : {ErrorCode::cancelled, ErrorCode::revoked}) {
+    const auto received = receive(receiver_, 0, static_cast<Tag>(code), eager_size);
+    {
+      const StoppedEngine stopped(nodes_[1]);
+      code == ErrorCode::cancelled ? receiver_.cancel(received.id()) : receiver_.revoke("why");
+      send(sender_, 1, static_cast<Tag>(code), pattern(eager_size));
+      EXPECT_TRUE(received.stays_pending());
+    }
+    EXPECT_THAT(received.wait(), FailedWith(code));
+  }
+}
+
+TEST_F(Urgent, CancellingASendLosesOnceItsCopyHasMatched) {
+  std::optional<StoppedEngine> senders(nodes_[0]);
+  std::optional<StoppedEngine> receivers(nodes_[1]);
+  const auto received = receive_one();
+  const auto taken = send_one();
+  const auto unwanted = send(sender_, 1, tag + 1, pattern(eager_size));
+  EXPECT_TRUE(received.holds(eager_size));
+  sender_.cancel(taken.id());
+  sender_.cancel(unwanted.id());
+  senders.reset();
+  inspect(nodes_[0]);
+  receivers.reset();
+  EXPECT_THAT(taken.wait(), Succeeded());
+  EXPECT_THAT(unwanted.wait(), UndeliveredWith(ErrorCode::cancelled));
+}
+
+TEST_F(Urgent, ASendSucceedsAlthoughItsReceiverClosesAheadOfTheOriginal) {
+  std::optional<StoppedEngine> stopped(nodes_[0]);
+  const auto received = receive_one();
+  const auto sent = send_one();
+  EXPECT_TRUE(received.holds(eager_size));
+  const std::jthread closer(
+      [this] { EXPECT_TRUE(Error(nodes_[1].close()).code == ErrorCode::ok); });
+  EXPECT_TRUE(sent.stays_pending());
+  stopped.reset();
+  EXPECT_THAT(sent.wait(), Succeeded());
+}
+
+TEST_F(Urgent, AShortOrBadBufferFailsBothEnds) {
+  const auto too_short = receive(receiver_, 0, tag, eager_size - 1);
+  EXPECT_THAT(send_one().wait(), FailedWith(ErrorCode::too_large));
+  EXPECT_THAT(too_short.wait(), FailedWith(ErrorCode::too_large));
+
+  auto* const page = static_cast<std::byte*>(
+      mmap(nullptr, eager_size, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  const Transfer bad({}, [&](Bytes&, Callback callback) {
+    return receiver_.receive(0, tag, std::span(page, eager_size), std::move(callback));
+  });
+  EXPECT_THAT(send_one().wait(), FailedWith(ErrorCode::invalid_argument));
+  EXPECT_THAT(bad.wait(), FailedWith(ErrorCode::invalid_argument));
+  munmap(page, eager_size);
+}
+
+TEST_F(Urgent, ThreadsThatPostOnOneTagKeepTheirOrderBesideAnotherSender) {
+  constexpr std::uint32_t count = 1500;
+  const Channel other = urgent_channel(nodes_[2]);
+  connect(other, receiver_);
+  const std::array<const Channel*, 3> senders{&sender_, &sender_, &other};
+  std::vector<std::jthread> threads;
+  threads.reserve(senders.size());
+  for (std::uint32_t thread = 0; thread < senders.size(); ++thread) {
+    threads.emplace_back([&, thread] {
+      for (std::uint32_t n = 0; n < count; ++n) {
+        const auto sent = send(*senders[thread], 1, tag, pattern(n, n), {.header = thread});
+        if (n % 3 == 0) EXPECT_THAT(sent.wait(), Succeeded());
+      }
+    });
+  }
+  std::array<std::uint32_t, 3> next{};
+  std::deque<Transfer> received;
+  for (std::uint32_t n = 0; n < 3 * count || !received.empty();) {
+    for (; n < 3 * count && received.size() < 4; ++n)
+      received.push_back(receive(receiver_, Sources::any(), tag, count));
+    const std::uint32_t expected = next.at(received.front().wait().header)++;
+    EXPECT_TRUE(received.front().holds(expected, expected));
+    received.pop_front();
+  }
+}
+
+class UrgentWithNoBudget : public Urgent {
+ protected:
+  UrgentWithNoBudget() : Urgent(early_budget(0)) {}
+};
+
+TEST_F(UrgentWithNoBudget, ARefusedSendersMessagesPassAndAreConfirmed) {
+  const auto refused = send(nodes_[0], 1, tag, pattern(eager_size));
+  ASSERT_TRUE(eventually([&] { return inspect(nodes_[1]).peers[0].counters.refusals > 0; }));
+  for (std::uint64_t n = 0; n < 100; ++n) {
+    const auto received = receive_one();
+    EXPECT_THAT(send_one(n).wait(), Succeeded());
+    EXPECT_TRUE(received.holds(eager_size, n));
+  }
+  EXPECT_TRUE(receive(nodes_[1], 0, tag, eager_size).holds(eager_size));
+}
+
+TEST(UrgentChannels, WorkWhereOnlyOneEndHasDeclaredThem) {
+  Nodes nodes(2);
+  const std::array ends{urgent_channel(nodes[0]), nodes[1].channel(urgent_id)};
+  for (std::uint64_t n = 0; n < 40; ++n) {
+    const Rank from = n % 2;
+    const auto received = receive(ends[1 - from], from, tag, eager_size);
+    EXPECT_THAT(send(ends[from], 1 - from, tag, pattern(eager_size, n)).wait(), Succeeded());
+    EXPECT_TRUE(received.holds(eager_size, n));
+  }
+}
+
+TEST(UrgentChannels, TakeThreadsAndSocketsOnlyOnceUsedAndGiveThemBack) {
+  Nodes nodes(2, [](Options& options) { options.urgent_dscp = 46; });
+  EXPECT_EQ(readers(), 0);
+  const Channel from = urgent_channel(nodes[0]);
+  const Channel to = urgent_channel(nodes[1]);
+  EXPECT_TRUE(eventually([] { return readers() == 4; }));
+  EXPECT_THAT(marks_of_urgent_sockets(), testing::IsEmpty());
+  connect(from, to);
+  EXPECT_THAT(marks_of_urgent_sockets(), testing::ElementsAre(46, 46));
+  for (const Rank rank : {0, 1}) EXPECT_EQ(Error(nodes[rank].close()).code, ErrorCode::ok);
+  EXPECT_TRUE(eventually([] { return readers() == 0; }));
+  EXPECT_THAT(marks_of_urgent_sockets(), testing::IsEmpty());
+}
+
+TEST(UrgentChannels, RunNoCallbackOnAReaderWhateverTheQueue) {
+  RunsAtOnce queue;
+  Nodes nodes(2, {}, 1, {{1, &queue}});
+  const Channel from = urgent_channel(nodes[0]);
+  const Channel to = urgent_channel(nodes[1]);
+  connect(from, to);
+  std::optional<StoppedEngine> stopped(nodes[1]);
+  const auto received = receive(to, 0, tag, eager_size);
+  const auto sent = send(from, 1, tag, pattern(eager_size));
+  EXPECT_TRUE(received.stays_pending());
+  stopped.reset();
+  EXPECT_TRUE(received.holds(eager_size));
+  EXPECT_THAT(sent.wait(), Succeeded());
+}
+
+}  // namespace
+}  // namespace landfall::test
