@@ -44,6 +44,7 @@ void make_urgent(replay::Part& part, std::uint32_t every) {
 struct Runtime {
   Runtime(const System& system, const Parameters& p)
       : scheduler(options_of(p)), messenger(system.join(scheduler)) {
+    if (p.urgent_channel) messenger->open_urgent_channel();
     if (system.is_landfall) greet_all(*messenger);  // The peers do so as they join.
   }
 

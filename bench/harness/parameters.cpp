@@ -97,6 +97,8 @@ void add_graph_options(CLI::App& app, Parameters& p) {
   add(app, "--bulk-sends", p.bulk_sends, "graph: cap on large sends in flight (0: none)");
   add(app, "--urgent-every", p.urgent_every,
       "graph: one record in so many has the highest priority, and is timed apart (0: none)");
+  add(app, "--urgent-channel", p.urgent_channel,
+      "Send the timed or urgent records on an urgent channel (yes or no)");
   add(app, "--broadcast", p.broadcast,
       "graph: send a hub's popular tiles in this way, with no store")
       ->check(CLI::IsMember({"direct", "binomial", "chain"}));

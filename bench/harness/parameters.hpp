@@ -61,6 +61,7 @@ struct Parameters {
   std::string receives = "window";
   std::uint32_t bulk_sends = 0;
   std::uint32_t urgent_every = 0;
+  bool urgent_channel = false;
   std::string broadcast{};
   std::string floor{};
 

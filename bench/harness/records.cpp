@@ -6,16 +6,20 @@
 #include <cmath>
 
 #include "launch/time_slice.hpp"
+#include "replay/plan/part.hpp"
 
 namespace landfall::bench {
 namespace {
 
 /// With fewer, a callback that is a little late would leave a record without its receive.
 constexpr std::size_t fewest_posted = 64;
-constexpr std::int32_t record_priority = 1;
 /// A sender wakes this much early and spins. Otherwise its own wake-up would dominate the latency.
 constexpr std::int64_t idle_core_wake_up_ns = 120'000;
 constexpr double warm_up_seconds = 0.05;
+
+std::int32_t priority_in(const Session& session) {
+  return session.parameters().urgent_channel ? replay::urgent_priority : 1;
+}
 
 /// A whole number of rounds, so that every sender has as many.
 std::size_t count_records(const Parameters& parameters, Rank senders, double seconds) {
@@ -58,7 +62,7 @@ Tag Records::tag_of(std::size_t record) const {
 
 void Records::receive(std::size_t record) {
   const std::span<std::byte> buffer = buffers_[record % buffers_.size()];
-  session_.messenger().receive(sender_of(record), tag_of(record), buffer, record_priority,
+  session_.messenger().receive(sender_of(record), tag_of(record), buffer, priority_in(session_),
                                [this, record, buffer](const Completion& received) {
                                  const std::int64_t callback_ns = session_.now_ns();
                                  if (!succeeded(received)) return;
@@ -82,7 +86,7 @@ std::int64_t Records::turn_ns(std::size_t slot) const {
 void Records::send(std::size_t slot, std::int64_t due_ns) {
   const std::size_t record = record_in(slot);
   const auto message = buffers_.stamped({slot, record, due_ns, session_.now_ns()});
-  session_.messenger().send(0, tag_of(record), message, record_priority,
+  session_.messenger().send(0, tag_of(record), message, priority_in(session_),
                             [this](const Completion& sent) {
                               if (succeeded(sent)) pending_.arrive();
                             });

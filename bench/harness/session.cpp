@@ -116,6 +116,7 @@ Session::Session(const System& system, const Parameters& parameters)
   if (parameters.queue == "cooperating" && parameters.workers > 0) {
     static_cast<ThreadPool&>(*queue_).cooperate([this] { return messenger_->make_idle_wait(); });
   }
+  if (parameters.urgent_channel) messenger_->open_urgent_channel();
   if (is_idle()) return;
   team_view_ = std::make_unique<FirstRanks>(*messenger_, parameters.active_ranks());
   team_ = std::make_unique<replay::Team>(*team_view_);

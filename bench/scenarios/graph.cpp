@@ -166,7 +166,9 @@ Scenario graph_scenario() {
   // The headline: long enough to run for over 5 s.
   cases.push_back({"seismic-8x4-long", "--graph seismic-8x4 --tasks 520000" + machine(8, 4)});
   cases.push_back({"seismic-2x16-long", "--graph seismic-2x16 --tasks 720000" + machine(2, 16)});
-  cases.push_back({"seismic-8x4-urgent", "--graph seismic-8x4 --urgent-every 101" + machine(8, 4)});
+  const std::string urgent = " --urgent-channel yes --urgent-every ";
+  cases.push_back({"seismic-8x4-urgent", "--graph seismic-8x4" + urgent + "101" + machine(8, 4)});
+  cases.push_back({"seismic-2x16-urgent", "--graph seismic-2x16" + urgent + "41" + machine(2, 16)});
   add_pattern_cases(cases);
   return {
       .name = "graph",

@@ -177,8 +177,8 @@ TEST_F(Urgent, AMessageDoesNotPassACancelOrARevocation) {
 }
 
 TEST_F(Urgent, CancellingASendLosesOnceItsCopyHasMatched) {
-  std::optional<StoppedEngine> senders(nodes_[0]);
-  std::optional<StoppedEngine> receivers(nodes_[1]);
+  auto senders = std::make_unique<StoppedEngine>(nodes_[0]);
+  auto receivers = std::make_unique<StoppedEngine>(nodes_[1]);
   const auto received = receive_one();
   const auto taken = send_one();
   const auto unwanted = send(sender_, 1, tag + 1, pattern(eager_size));
@@ -193,7 +193,7 @@ TEST_F(Urgent, CancellingASendLosesOnceItsCopyHasMatched) {
 }
 
 TEST_F(Urgent, ASendSucceedsAlthoughItsReceiverClosesAheadOfTheOriginal) {
-  std::optional<StoppedEngine> stopped(nodes_[0]);
+  auto stopped = std::make_unique<StoppedEngine>(nodes_[0]);
   const auto received = receive_one();
   const auto sent = send_one();
   EXPECT_TRUE(received.holds(eager_size));
@@ -230,7 +230,7 @@ TEST_F(Urgent, ThreadsThatPostOnOneTagKeepTheirOrderBesideAnotherSender) {
     threads.emplace_back([&, thread] {
       for (std::uint32_t n = 0; n < count; ++n) {
         const auto sent = send(*senders[thread], 1, tag, pattern(n, n), {.header = thread});
-        if (n % 3 == 0) EXPECT_THAT(sent.wait(), Succeeded());
+        EXPECT_TRUE(n % 3 != 0 || sent.wait().ok());
       }
     });
   }
@@ -292,7 +292,7 @@ TEST(UrgentChannels, RunNoCallbackOnAReaderWhateverTheQueue) {
   const Channel from = urgent_channel(nodes[0]);
   const Channel to = urgent_channel(nodes[1]);
   connect(from, to);
-  std::optional<StoppedEngine> stopped(nodes[1]);
+  auto stopped = std::make_unique<StoppedEngine>(nodes[1]);
   const auto received = receive(to, 0, tag, eager_size);
   const auto sent = send(from, 1, tag, pattern(eager_size));
   EXPECT_TRUE(received.stays_pending());

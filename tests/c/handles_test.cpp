@@ -65,6 +65,17 @@ TEST(CHandles, HoldADrainUntilTheyAreReleased) {
   EXPECT_EQ(codes.next(), landfall_ok);
 }
 
+TEST(CHandles, MakeAChannelUrgent) {
+  ThreadPool pool;
+  const Node node = Node::join({}, pool);
+  EXPECT_EQ(landfall_make_urgent(nullptr), landfall_invalid_argument);
+  ASSERT_EQ(landfall_make_urgent(c_channel(node)), landfall_ok);
+  const std::vector<char> record(LANDFALL_MAX_URGENT_BYTES + 1);
+  EXPECT_EQ(landfall_send_copy(c_channel(node), 0, 0, record.data(), record.size(), nullptr,
+                               nullptr, nullptr),
+            landfall_too_large);
+}
+
 TEST(CHandles, LetIdleWorkersSleepOnTheSockets) {
   ThreadPool pool;
   OrderedQueue not_a_pool(pool);

@@ -13,6 +13,7 @@ struct Paths {
   unsigned delay_us = 0;                   ///< Each way.
   double loss_percent = 0;                 ///< Of packets, each way.
   unsigned mtu = jumbo_mtu;
+  bool has_bands = false;  ///< A packet with a socket's priority passes others at its sender.
 
   [[nodiscard]] bool capped() const { return path_bits_per_second + flow_bits_per_second > 0; }
   bool operator==(const Paths&) const = default;

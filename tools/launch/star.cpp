@@ -172,6 +172,8 @@ void Star::build_rank(Rank rank, std::uint64_t bits_per_second) const {
   if (paths_.capped()) {
     queues += rate_caps(interface, queues.empty() ? "root" : "parent 1:1", ranks_, paths_);
   }
+  if (paths_.has_bands && !queues.empty())
+    queues += fmt::format("qdisc add dev {} parent 1:1 pfifo_fast\n", interface);
   if (!queues.empty()) run_command(on_rank(rank, tc_batch), queues);
   if (paths_.loss_percent > 0) run_command(on_rank(rank, drop_at_random(paths_.loss_percent)));
 }

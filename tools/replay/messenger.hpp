@@ -46,6 +46,8 @@ class Messenger {
     fmt::print(stderr, "rank {}: {}\n", rank(), reason);
     std::_Exit(EXIT_FAILURE);
   }
+  /// From now on, records with `urgent_priority` take the system's fastest way. All ranks call it.
+  virtual void open_urgent_channel() {}
   /// Where one idle worker may sleep on the system's sockets, or null if it has no such place.
   [[nodiscard]] virtual std::unique_ptr<IdleWait> make_idle_wait() { return nullptr; }
   /// A channel for a store that relays popular blocks, or null if they must be sent to each

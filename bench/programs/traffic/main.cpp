@@ -17,7 +17,8 @@ struct Experiment {
 };
 
 constexpr std::array experiments{
-    Experiment{"urgent-record", urgent_record, "A top-priority record among 50,000 transfers"},
+    Experiment{"urgent-record", urgent_record,
+               "A record on an urgent channel among 50,000 transfers"},
     Experiment{"shared-link", shared_link, "Tiles beside another program's TCP stream"},
     Experiment{"size-step", size_step, "The most that eight more bytes add to a transfer"},
     Experiment{"after-pause", after_pause, "A round trip of 1 MiB after a quiet second"},

@@ -1,5 +1,4 @@
 #include <cmath>
-#include <limits>
 #include <list>
 #include <thread>
 
@@ -30,7 +29,8 @@ struct Record {
 }  // namespace
 
 Figures urgent_record(const Node& node) {
-  constexpr std::int32_t top = std::numeric_limits<std::int32_t>::max();
+  const Channel urgent = node.channel(1);
+  urgent.make_urgent();
   std::vector<Record> records(node.rank() < 2 ? 1000 : 0);
   std::vector<double> waits_us(records.size());
   const auto pending = std::make_shared<std::latch>(records.size());
@@ -40,7 +40,7 @@ Figures urgent_record(const Node& node) {
       waits_us[i] = microseconds(done.ready_at - records[i].posted_at);
       pending->count_down();
     };
-    node.receive(1, i, {&records[i], sizeof(Record)}, note, {.priority = top});
+    urgent.receive(1, i, {&records[i], sizeof(Record)}, note);
   }
 
   // Each rank has 50,000 transfers in flight, half of them sends.
@@ -55,8 +55,8 @@ Figures urgent_record(const Node& node) {
   for (std::size_t i = 0; node.rank() == 1 && i < records.size(); ++i) {
     std::this_thread::sleep_for(1ms);
     records[i].posted_at = Clock::now();
-    node.send(0, i, {&records[i], sizeof(Record)}, on_success([pending] { pending->count_down(); }),
-              {.priority = top});
+    urgent.send(0, i, {&records[i], sizeof(Record)},
+                on_success([pending] { pending->count_down(); }));
   }
   pending->wait();
   if (node.rank() != 0) return {};

@@ -1,5 +1,6 @@
 #include "chaos/workload/plan.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <numeric>
 
@@ -134,6 +135,9 @@ Plan::Plan(MessageId plan_id) : id(plan_id) {
   while (std::ssize(items) < count) {
     items.push_back(draw_item(*this, lane, is_flood ? flood_size : draw_size(random), random));
   }
+  const auto is_small = [](const Item& item) { return item.size <= max_urgent_bytes; };
+  if (channel == lasting_channels - 1 && std::ranges::all_of(items, is_small) && random.one_in(2))
+    channel = urgent_channel;
   if (kind > Kind::barrier && random.one_in(2)) items[0].size = random.spread(64 * kib, 8 * mib);
 }
 

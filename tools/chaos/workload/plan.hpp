@@ -9,6 +9,8 @@ namespace landfall::chaos {
 
 inline constexpr std::uint32_t subscription_bytes = 256 << 10;
 inline constexpr std::uint32_t any_source_bytes = 40 << 10;
+/// Every process declares it urgent.
+inline constexpr ChannelId urgent_channel = 3;
 
 /// What the receiver does with an offer. It decides by the size, having little else to go on.
 ErrorCode fate_of_offer(std::uint64_t size);

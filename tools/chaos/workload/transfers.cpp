@@ -48,7 +48,9 @@ Transfers::Transfers(Channel node, Recorder& recorder, Posters& posters, Random 
       posters_(posters),
       random_(random),
       pending_bytes_(node_.size()),
-      pending_service_sends_(node_.size()) {}
+      pending_service_sends_(node_.size()) {
+  node_.channel(urgent_channel).make_urgent();
+}
 
 std::uint8_t Transfers::draw_style() {
   return (random_.one_in(5) ? in_pieces : 0) | (random_.one_in(5) ? through_c : 0);

@@ -35,10 +35,16 @@ void LandfallMessenger::on_failure(std::function<void(const Error&)> handler) {
 
 void LandfallMessenger::abort(std::string_view reason) {
   node_.revoke(reason);
+  if (has_urgent_channel_) urgent_channel_.revoke(reason);
   // Peers must get the abort's reason before this rank leaves, or they would report it as the
   // cause.
   std::this_thread::sleep_for(revocation_head_start);
   std::ignore = Error(node_.close());  // The caller reports `reason`, which explains any loss.
+}
+
+void LandfallMessenger::open_urgent_channel() {
+  urgent_channel_.make_urgent();
+  has_urgent_channel_ = true;
 }
 
 std::string LandfallMessenger::host() {
