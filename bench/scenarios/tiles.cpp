@@ -92,7 +92,7 @@ Scenario tiles_scenario() {
                 {"1x10g-free-core", "--busy yes --workers 3"},
                 {"1x10g-16-busy", wide + "--workers 16"},
                 {"1x10g-16-urgent", wide + "--workers 16 --urgent-channel yes"},
-                {"1x10g-16-urgent-bands", wide + "--workers 16 --urgent-channel yes --bands"},
+                {"1x10g-16-urgent-bands", wide + "--workers 16 --urgent-channel yes --bands yes"},
                 {"1x10g-16-reserved", wide + "--workers 16 --reserved-cores 2"},
                 {"1x10g-16-free-core", wide + "--workers 15"},
                 {"1x10g-16-busy-long-slice", wide + "--workers 16 --short-slice no"},

@@ -32,7 +32,7 @@ inline std::vector<CLI::Option*> add_path_options(CLI::App& app, Paths& paths) {
           }),
       app.add_option("--mtu", paths.mtu, "The largest packet on a rank's link (default: 9000)")
           ->check(CLI::Range(576U, Paths::jumbo_mtu)),
-      app.add_flag("--bands", paths.has_bands, "Let urgent channels pass a rank's other packets")
+      app.add_option("--bands", paths.has_bands, "yes: urgent channels pass a rank's other packets")
           ->excludes("--path-rate", "--flow-rate"),
   };
 }
