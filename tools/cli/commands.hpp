@@ -20,6 +20,8 @@ void add_trace_command(CLI::App& app);
 void add_keeper_command(CLI::App& app);
 void add_retire_command(CLI::App& app);
 void add_abort_command(CLI::App& app);
+/// `drain` and `add`.
+void add_pool_commands(CLI::App& app);
 void add_generate_command(CLI::App& app);
 void add_prepare_command(CLI::App& app);
 void add_replay_command(CLI::App& app);

@@ -52,6 +52,7 @@ int dispatch(int argc, char** argv) {
   add_keeper_command(app);
   add_retire_command(app);
   add_abort_command(app);
+  add_pool_commands(app);
   add_generate_command(app);
   add_prepare_command(app);
   add_replay_command(app);

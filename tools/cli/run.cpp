@@ -160,6 +160,11 @@ CLI::Option* add_job_options(CLI::App& command, RunArguments& arguments) {
                   "Keep this many of the last hosts free, to replace lost ones")
       ->needs(hosts);
   command
+      .add_option("--max-ranks", arguments.recovery.max_ranks,
+                  "Let the job grow to this many, as hosts are added")
+      ->check(CLI::Range(Rank{1}, max_ranks))
+      ->needs(hosts);
+  command
       .add_option("--keeper-port", arguments.keeper_port,
                   "The port on which ranks call their keeper. Agents call at the next")
       ->check(CLI::Range(0, 65'534))

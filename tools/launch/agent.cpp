@@ -115,6 +115,8 @@ class Agent {
       }
       if (succession_ && !status_) attend_to(*succession_, since);
       ranks_.look_after();
+      if (notice_ends_at_ && (ranks_.is_empty() || Clock::now() >= *notice_ends_at_))
+        leave(SIGTERM);
       errands_.remove_if(std::bind_front(&Agent::has_ended, this));
       if (link_.owes_a_confirmation() || Clock::now() >= next_pulse_) {
         link_.send_pulse();
@@ -188,6 +190,7 @@ class Agent {
     if (link_.carrier()) link_.carrier()->close();
     link_ = {};
     is_welcome_in_term_ = false;
+    if (notice_ends_at_) link_.send({Kind::notice});
     if (is_leaving_) link_.send({Kind::leaving});
     if (has_resigned_) link_.send({Kind::resigned});
     ranks_.retell();
@@ -246,6 +249,8 @@ class Agent {
     if (order.kind == Kind::over) {
       ranks_.end_all();
       status_ = static_cast<int>(order.number);
+    } else if (order.kind == Kind::release) {
+      if (!is_leaving_) leave(SIGTERM);
     } else if (order.kind == Kind::start_agent) {
       start_agent(order.rank, order.process);
     } else if (order.kind == Kind::record) {
@@ -290,8 +295,28 @@ class Agent {
     if (number == SIGCHLD || number == SIGTSTP || (number == SIGHUP && setup_.attempt > 0)) return;
     if (supervisor() != nullptr && (number == SIGUSR1 || number == SIGUSR2))
       return void(::kill(supervisor()->pid(), number));
+    if (number == SIGTERM && may_be_drained()) {
+      notice_ends_at_ = Clock::now() + time_to_drain_itself;
+      link_.send({Kind::notice});
+    } else if (number == SIGHUP || number == SIGINT || number == SIGQUIT || number == SIGTERM) {
+      leave(number);
+    } else {
+      pass_on(number);
+    }
+  }
+
+  void pass_on(int number) {
     if (!witness_ || !witness_->has_got(number)) ranks_.signal(number);
-    if (number != SIGHUP && number != SIGINT && number != SIGQUIT && number != SIGTERM) return;
+  }
+
+  [[nodiscard]] bool may_be_drained() const {
+    return !setup_.is_task && setup_.variables.contains("LANDFALL_RECOVERS") && !is_leaving_ &&
+           !notice_ends_at_ && !ranks_.is_empty();
+  }
+
+  void leave(int number) {
+    pass_on(number);
+    notice_ends_at_.reset();
     is_leaving_ = true;
     link_.send({Kind::leaving});
     ranks_.refuse_more(number);
@@ -391,6 +416,7 @@ class Agent {
   bool has_called_ = false;
   bool is_welcome_ = false;
   bool is_leaving_ = false;
+  std::optional<Clock::time_point> notice_ends_at_;
   std::string problem_ = "no call has ended";
   int leaves_for_ = 0;  ///< The signal that has told it to.
   std::optional<int> status_;

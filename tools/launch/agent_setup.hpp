@@ -101,6 +101,9 @@ inline constexpr const char* link_of_supervisor = "supervisor";
 /// Five peer timeouts, and 30 s at least. Then 4 s more, since the last pulse came before the
 /// outage, and a call takes time after it.
 std::chrono::seconds patience_with_silence();
+/// After SIGTERM, an agent keeps the signal from its ranks for so long at most, while the job makes
+/// way. The shortest notice that a cloud gives is 30 s.
+inline constexpr std::chrono::seconds time_to_drain_itself{25};
 /// Both ends send a pulse so often.
 inline constexpr std::chrono::seconds pulse_period{1};
 /// An agent that has heard nothing for so long looks for another carrier.

@@ -96,6 +96,22 @@ void Agents::serve(const std::stop_token& stop) {
   }
 }
 
+Place Agents::add_place(const std::string& name, const std::optional<std::string>& login) {
+  const Place place = places();
+  make_room(place, added_[place] = {name, login});
+  return place;
+}
+
+void Agents::make_room(Place place, const AddedPlace& added) {
+  const auto set = [place](std::vector<std::string>& list, const std::string& text) {
+    list.resize(std::max<std::size_t>(list.size(), place + 1));
+    list[place] = text;
+  };
+  if (place >= seats_.size()) seats_.resize(place + 1);
+  if (plan_.setup.is_lasting()) set(plan_.setup.names, added.name);
+  if (added.login) set(plan_.setup.logins, *added.login);
+}
+
 void Agents::open_link(Place place) {
   if (std::exchange(seats_[place].has_link, true)) return;
   handlers_.on_link(place);
@@ -108,7 +124,8 @@ void Agents::summon(Place place, bool may_reboot) {
   if (may_reboot) seat.next_try = pause_between_tries;
   const Place family = plan_.fan_out == 0 ? 0 : place / plan_.fan_out;
   // Only the first attempt goes through the parent, which may be lost by the time of a later one.
-  if (starts_agent_in(place) && family > 0 && seat.attempt == 0 && seats_[family - 1].has_link) {
+  if (starts_agent_in(place) && family > 0 && seat.attempt == 0 && !added_.contains(place) &&
+      seats_[family - 1].has_link) {
     seat.parent = family - 1;
     send(family - 1, {Kind::start_agent, place, ++seat.attempt});
   } else if (starts_agent_in(place)) {
@@ -135,7 +152,8 @@ void Agents::try_from_here(Place place) try {
 void Agents::send(Place place, const Message& message) {
   Seat& seat = seats_[place];
   if (!seat.has_link) return;
-  constexpr std::array orders{Kind::start, Kind::kill, Kind::signal, Kind::move, Kind::start_agent};
+  constexpr std::array orders{Kind::start, Kind::kill,        Kind::signal,
+                              Kind::move,  Kind::start_agent, Kind::release};
   const bool is_held = plan_.term > 0 && std::ranges::count(orders, message.kind) > 0;
   is_held ? seat.held.push_back(message) : seat.link.send(message);
 }
@@ -143,6 +161,11 @@ void Agents::send(Place place, const Message& message) {
 Office Agents::office() const {
   if (plan_.term == 0) return {};
   return {setup().launch, plan_.term, setup().names.at(setup().place), setup().port};
+}
+
+void Agents::recall_places(const Notebook& kept) {
+  kept.get("added places", added_);
+  for (const auto& [place, added] : added_) make_room(place, added);
 }
 
 void Agents::recall(const Notebook& kept) {
@@ -157,6 +180,7 @@ void Agents::recall(const Notebook& kept) {
 }
 
 void Agents::remember(Notebook& notebook) {
+  notebook.put("added places", added_);
   for (Place place = 0; place < seats_.size(); ++place) {
     Seat& seat = seats_[place];
     const Hello hello = seat.hello.value_or(Hello{});

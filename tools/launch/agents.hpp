@@ -52,8 +52,9 @@ class Agents {
     Place places = 0;
     /// Each agent starts so many others, and this process as many. 0: it starts all.
     unsigned fan_out = 0;
-    int registry = -1;       ///< As in `ProcessSpec`.
-    std::uint64_t term = 0;  ///< 0 unless the job is lasting.
+    int registry = -1;          ///< As in `ProcessSpec`.
+    bool shares_agents = true;  ///< Otherwise each berth has a place of its own.
+    std::uint64_t term = 0;     ///< 0 unless the job is lasting.
   };
 
   /// It listens at once, and serves from `begin` on.
@@ -65,8 +66,11 @@ class Agents {
 
   [[nodiscard]] std::mutex& mutex() { return mutex_; }
   [[nodiscard]] const AgentSetup& setup() const { return plan_.setup; }
+  [[nodiscard]] bool shares_agents() const { return plan_.shares_agents; }
   [[nodiscard]] Place places() const { return static_cast<Place>(seats_.size()); }
 
+  /// For a host that comes later. Its agent is started from here if it has a `login`.
+  Place add_place(const std::string& name, const std::optional<std::string>& login);
   /// Starts an agent there or begins to wait for one, unless it has one. Throws if that fails.
   /// A host that `may_reboot` is tried again and again, for as long as a `join` would wait.
   void summon(Place place, bool may_reboot);
@@ -94,6 +98,7 @@ class Agents {
   void observe(Observer& observer) { observers_.push_back(&observer); }
   [[nodiscard]] std::uint64_t term() const { return plan_.term; }
   [[nodiscard]] Office office() const;
+  void recall_places(const Notebook& kept);
   void recall(const Notebook& kept);
   void remember(Notebook& notebook);
   /// Those that were held at the last `remember`, for agents that had come by then.
@@ -135,6 +140,13 @@ class Agents {
     std::size_t releasable = 0;
   };
 
+  struct AddedPlace {
+    std::string name{};
+    std::optional<std::string> login{};
+
+    static auto fields(auto& m) { return std::tie(m.name, m.login); }
+  };
+
   struct Caller {
     std::shared_ptr<Carrier> carrier;
     Clock::time_point since = Clock::now();
@@ -142,6 +154,7 @@ class Agents {
   };
 
   void serve(const std::stop_token& stop);
+  void make_room(Place place, const AddedPlace& added);
   void open_link(Place place);
   void start_from_here(Place place);
   void try_from_here(Place place);
@@ -165,6 +178,7 @@ class Agents {
   os::Descriptor listener_;
   Poller poller_;
   std::vector<Seat> seats_;
+  std::map<Place, AddedPlace> added_;
   std::map<std::uint64_t, Caller> callers_;  ///< Their keys follow those of the places.
   std::uint64_t next_key_ = std::uint64_t{1} << 32;
   std::optional<Process> step_;

@@ -83,7 +83,8 @@ Environment HostRanks::variables_of(Rank rank, const Child& child) const {
   Environment variables = setup_.variables;
   variables["LANDFALL_RANK"] = std::to_string(rank);
   variables[bootstrap::notes_variable] = file_of(rank, "notes");
-  if (child.number > 1) variables["LANDFALL_RESTARTED"] = "1";
+  if (child.number > 1 || child.is_successor) variables["LANDFALL_RESTARTED"] = "1";
+  if (child.is_successor) variables[bootstrap::successor_variable] = "1";
   if (child.resumes > 0) variables["LANDFALL_STAGE"] = stage_of_resume(child.resumes);
   if (setup_.is_task) return variables;
   variables["LANDFALL_JOB_ID"] = setup_.id_of_ranks();
@@ -107,6 +108,7 @@ void HostRanks::start(const Message& order) {
   Child& child = children_[order.rank];
   child.number = order.process;
   child.resumes = order.stream;
+  child.is_successor = !order.text.empty();
   if (refusal_ != 0) return report_end(order.rank, {128 + refusal_, refusal_});
   for (Stream& stream : child.streams) stream.room = static_cast<std::int64_t>(order.number);
   try {

@@ -41,6 +41,7 @@ class HostRanks {
   struct Child {
     std::uint32_t number = 0;
     unsigned resumes = 0;
+    bool is_successor = false;
     std::array<Stream, 2> streams{};
     std::optional<Process> process{};
     StopWatch stop_watch{};

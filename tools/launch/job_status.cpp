@@ -102,7 +102,8 @@ JobStatus check_size(std::span<const Ending> endings, const History& log, Rank m
     std::set<Rank>& lost = lost_by_stage[*ending.stage];
     lost.insert(ending.rank);
     const auto remaining = std::ranges::count_if(stage.founders(), [&](const auto& founder) {
-      return !founder.is_vacancy() && !lost.contains(founder.rank);
+      const bool has_come = !founder.is_vacancy() || !stage.workers()[founder.rank].is_vacancy();
+      return has_come && !lost.contains(founder.rank);
     });
     if (remaining >= min_ranks) continue;
     return {ending.exit.code,
@@ -132,6 +133,7 @@ bool Ending::is_own_failure() const {
 }
 
 std::string Ending::describe() const {
+  if (cause == Cause::drained) return fmt::format("rank {} has left its host as planned", rank);
   return fmt::format(
       "rank {} {}", rank,
       cause == Cause::retired ? "is out of the job's reach, or was retired" : exit.describe());

@@ -21,6 +21,7 @@ struct Ending {
     retired,    ///< By the keeper or the user, while it still ran.
     host_lost,  ///< Its agent was lost first.
     shut_out,   ///< It was a restart, and never got back into the job.
+    drained,    ///< It left as the job's plan said.
     launcher,   ///< The job was being ended, by a signal or an abort.
   };
   /// What was done about a failure.

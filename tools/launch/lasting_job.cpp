@@ -6,6 +6,7 @@
 #include "bootstrap/secret.hpp"
 #include "launch/agent.hpp"
 #include "launch/guardian.hpp"
+#include "launch/pool.hpp"
 #include "launch/remote_folder.hpp"
 #include "launch/signal_queue.hpp"
 #include "launch/supervisor.hpp"
@@ -69,13 +70,18 @@ int serve_as_supervisor() {
   const AgentSetup setup = plan.setup;
   const bool is_successor = plan.term > 1;
 
-  RemoteRanks ranks(std::move(plan), charter.berths, charter.spares);
+  RemoteRanks ranks(std::move(plan), charter.berths, charter.spares, charter.recovery.max_ranks);
   Council& council = ranks.take_over(std::move(ledger));
   const Office office = ranks.agents().office();
   const auto folder = std::make_shared<RemoteFolder>(
       setup.job_dir.empty() ? guardian.job_dir().string() : setup.job_folder(), ranks.slots(),
       setup);
-  ranks.on_request = std::bind_front(&RemoteFolder::answer, folder);
+  const auto founders = static_cast<Rank>(charter.berths.size());
+  const auto pool = std::make_shared<Pool>(ranks, charter.recovery, founders, kept);
+  ranks.on_request = [folder, pool](Carrier& caller, const Message& request) {
+    folder->answer(caller, request);
+    pool->answer(caller, request);
+  };
   ranks.agents().begin({});
   parent.send({.kind = Kind::office, .text = wire::pack(office)});
   const auto storage = council.open();
@@ -98,15 +104,19 @@ int serve_as_supervisor() {
   const std::string keeper = address_of(office.host, log->port());
   folder->name_job(keeper, setup.id_of_ranks());
   ranks.name_keeper(keeper);
-  return ranks.conclude(supervise(
-      ranks,
-      {.start = [&](Rank rank) { ranks.restart(rank); },
-       .recovery = recovery,
-       .must_be_joined = charter.must_be_joined,
-       .log = log.get(),
-       .on_roster = [&](const membership::Roster& now) { folder->follow(now, ranks.slots()); },
-       .kept = kept,
-       .save = std::bind_front(&RemoteRanks::save, &ranks)}));
+  return ranks.conclude(supervise(ranks, {.start = [&](Rank rank) { ranks.restart(rank); },
+                                          .recovery = recovery,
+                                          .must_be_joined = charter.must_be_joined,
+                                          .log = log.get(),
+                                          .on_roster =
+                                              [&](const membership::Roster& now) {
+                                                folder->follow(now, ranks.slots());
+                                                folder->list_hosts(ranks.agents().setup());
+                                              },
+                                          .pool = pool.get(),
+                                          .founders = founders,
+                                          .kept = kept,
+                                          .save = std::bind_front(&RemoteRanks::save, &ranks)}));
 }
 
 }  // namespace landfall::launch

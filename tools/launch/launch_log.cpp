@@ -108,6 +108,22 @@ void LaunchLog::retire(std::span<const Rank> ranks, membership::Entry::Deaths de
   }
 }
 
+void LaunchLog::retire_process(const wire::Member& process) {
+  if (!process.is_vacancy()) {
+    use_log([process](membership::Log& log) {
+      log.end({Kind::retire, {process}, membership::Entry::witnessed});
+    });
+  }
+  const Rank rank = process.rank;
+  if (is_retired_by_others(rank) && job()->roster()[rank].generation == process.generation)
+    own_retirements_[rank] = retirement_of(rank);
+}
+
+void LaunchLog::plan(const std::vector<Rank>& ranks, membership::Plan::Step step,
+                     membership::Plan::Deadline deadline) {
+  use_log([=](membership::Log& log) { log.plan(ranks, step, deadline); });
+}
+
 void LaunchLog::finish(std::span<const Rank> ranks) {
   if (!ranks.empty()) owed_.emplace_back(ending(Kind::finish, ranks));
   enter_what_is_owed();

@@ -41,6 +41,12 @@ class LaunchLog {
   /// For ranks whose processes have failed, or whose hosts are lost. Call it before a restart.
   void retire(std::span<const Rank> ranks,
               membership::Entry::Deaths deaths = membership::Entry::witnessed);
+  /// The same for one process, whose successor may have taken the rank already. For a vacancy that
+  /// a plan has opened, it only notes that this is no retirement by others.
+  void retire_process(const wire::Member& process);
+  /// As `Log::plan`.
+  void plan(const std::vector<Rank>& ranks, membership::Plan::Step step,
+            membership::Plan::Deadline deadline = membership::Plan::Deadline::max());
   /// For ranks that have exited with 0.
   void finish(std::span<const Rank> ranks);
   /// For a retired rank that will not be started again, so that no view waits for that.

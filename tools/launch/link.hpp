@@ -24,6 +24,7 @@ struct Message {
     welcome,   ///< `number` names the launch, and the text is an `Office`.
     office,    ///< The same text, for an agent that has yet to follow that term.
     question,  ///< The text is a `Question` to an agent, or its `Answer`.
+    request,   ///< The text is a `PoolRequest`, or its `PoolAnswer`.
     busy,      ///< Another agent is still heard in that place.
     file,      ///< Of a detached job's folder. The first line of the text is its name.
     refusal,   ///< The text says why. The agent ends, with its ranks.
@@ -31,6 +32,7 @@ struct Message {
 
     // To an agent.
     start,        ///< `process` counts from 1, `stream` the resumes. `number` is its window.
+                  ///< Any text makes it a successor, which waits for its turn.
     kill,         ///< That process.
     signal,       ///< `number` goes to all of the agent's ranks.
     move,         ///< The text is for `bootstrap::Moves`, and follows `number` bytes.
@@ -39,6 +41,7 @@ struct Message {
     receipt,      ///< `number` says whether all of the rank's output has been written.
     flush,        ///< The agent sends what its ranks have written so far, and then repeats this.
     start_agent,  ///< In the place `rank`, as the attempt `process`.
+    release,      ///< The job needs nothing more of this host, so the agent acts as on SIGTERM.
     over,         ///< The job has ended with the status `number`.
     record,       ///< The text is a `Record` of the ledger.
     copy,         ///< Of the `OutputFile` of `process` and `stream`, at the offset `number`.
@@ -48,6 +51,7 @@ struct Message {
     stopped,    ///< `number` is that of `Ranks::stop_of` plus one, or 0 if the process runs again.
     ended,      ///< `number` is the exit code, `stream` the signal, and the text has its notes.
     unreached,  ///< The command for `start_agent` has ended.
+    notice,     ///< The agent has had SIGTERM, and waits for the job to make way.
     leaving,    ///< The agent has been told to end, and starts no more processes.
     recorded,   ///< The text is its ledger's `Position`. `number` is 1 if that lacks the record.
     copied,     ///< That file now has `number` bytes.

@@ -18,18 +18,23 @@ struct Recovery {
   unsigned restarts = 0;     ///< How many are started again on their hosts: see `RestartBudget`.
   unsigned spare_hosts = 0;  ///< So many of the last hosts get ranks only as replacements.
   Rank min_ranks = 0;        ///< The job goes on while it has this many. 0: all.
+  Rank max_ranks = 0;        ///< Those beyond the founders begin as vacancies. 0: there are none.
 
-  [[nodiscard]] bool replaces() const { return restarts > 0 || spare_hosts > 0; }
+  [[nodiscard]] bool replaces() const { return restarts > 0 || spare_hosts > 0 || max_ranks > 0; }
   [[nodiscard]] bool is_on() const { return replaces() || min_ranks > 0; }
   void check(Rank size) const {
     if (min_ranks > size) throw std::invalid_argument("--min-ranks is more than the job has");
+    if (max_ranks != 0 && max_ranks < size)
+      throw std::invalid_argument("--max-ranks is less than the job begins with");
   }
   /// For how long a view waits for a process that the launcher has started.
   [[nodiscard]] std::chrono::seconds replacement_time() const {
     return std::chrono::seconds(replaces() ? 10 : 0);
   }
 
-  static auto fields(auto& m) { return std::tie(m.restarts, m.spare_hosts, m.min_ranks); }
+  static auto fields(auto& m) {
+    return std::tie(m.restarts, m.spare_hosts, m.min_ranks, m.max_ranks);
+  }
 };
 
 /// Limits the rate of restarts. Each is given back an hour later, but in a job that commits only

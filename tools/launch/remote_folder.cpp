@@ -23,7 +23,8 @@ namespace {
 constexpr const char* hosts_name = files_of_remote_job[0];
 constexpr const char* ports_name = files_of_remote_job[1];
 constexpr const char* secret_name = files_of_remote_job[2];
-constexpr const char* launch_name = files_of_remote_job[4];
+constexpr const char* launcher_name = files_of_remote_job[4];
+constexpr const char* launch_name = files_of_remote_job[5];
 constexpr const char* agents_name = files_of_remote_job[3];
 
 constexpr std::chrono::milliseconds mending_period{500};
@@ -35,10 +36,24 @@ ino_t inode_of(const std::string& path) {
   return status.st_ino;
 }
 
-/// The user's id for the job, the agents' port, and then their hosts, one to a line.
-std::string list_agents(const AgentSetup& setup) {
-  return fmt::format("{}\n{}\n{}", absl::Base64Escape(setup.job_id), setup.agents_port,
-                     fmt::join(setup.names, "\n"));
+/// The user's id for the job, a port, and then hosts, one to a line.
+std::string list_addresses(const std::string& id, std::uint16_t port,
+                           const std::vector<std::string>& hosts) {
+  return fmt::format("{}\n{}\n{}", absl::Base64Escape(id), port, fmt::join(hosts, "\n"));
+}
+
+/// As much as such a file tells.
+std::optional<AgentSetup> read_addresses(const std::string& path, const char* name) {
+  const bootstrap::PrivateFolder folder(path);
+  const std::vector<std::string> lines = absl::StrSplit(folder.read(name).value_or(""), '\n');
+  AgentSetup setup;
+  const auto port =
+      lines.size() > 2 ? bootstrap::parse_number<std::uint16_t>(lines[1]) : std::nullopt;
+  if (!port || !absl::Base64Unescape(lines[0], &setup.job_id)) return std::nullopt;
+  setup.secret = folder.read(secret_name).value_or("");
+  setup.agents_port = *port;
+  setup.names.assign(lines.begin() + 2, lines.end());
+  return setup;
 }
 
 std::optional<Carrier> call(const Office& office, const wire::Secret& key) {
@@ -136,7 +151,12 @@ RemoteFolder::RemoteFolder(const std::string& path, std::vector<HostSlot> slots,
   write(ports_name,
         setup.variables.contains("LANDFALL_PORTS") ? setup.variables.at("LANDFALL_PORTS") : "");
   write(secret_name, setup.secret);
-  if (is_lasting_) write(agents_name, list_agents(setup));
+  is_lasting_ ? list_hosts(setup)
+              : write(launcher_name, list_addresses(setup.job_id, setup.port, setup.supervisor));
+}
+
+void RemoteFolder::list_hosts(const AgentSetup& setup) {
+  write(agents_name, list_addresses(setup.job_id, setup.agents_port, setup.names));
 }
 
 /// A lasting job must not depend on the folder's server, so it leaves the writing to the mender.
@@ -190,19 +210,31 @@ void RemoteFolder::follow(const membership::Roster& roster, std::span<const Host
 } catch (const Exception&) {  // NOLINT(bugprone-empty-catch): the job does not need the list.
 }
 
-std::optional<Carrier> call_supervisor(const std::string& path) {
-  const bootstrap::PrivateFolder folder(path);
-  const std::vector<std::string> lines =
-      absl::StrSplit(folder.read(agents_name).value_or(""), '\n');
-  AgentSetup setup;
-  const auto port =
-      lines.size() > 2 ? bootstrap::parse_number<std::uint16_t>(lines[1]) : std::nullopt;
-  if (!port || !absl::Base64Unescape(lines[0], &setup.job_id)) return std::nullopt;
-  setup.secret = folder.read(secret_name).value_or("");
-  const std::vector<std::string> hosts(lines.begin() + 2, lines.end());
+bool is_folder_of_remote_job(const std::string& folder) {
+  return std::filesystem::exists(std::filesystem::path(folder) / launch_name);
+}
+
+std::optional<Carrier> call_any_supervisor(const std::string& folder) {
+  const std::optional<AgentSetup> launcher = read_addresses(folder, launcher_name);
+  if (!launcher) return call_supervisor(folder);
+  for (const std::string& host : launcher->names) {
+    if (auto carrier = call({.host = host, .port = launcher->agents_port}, launcher->key()))
+      return carrier;
+  }
+  return std::nullopt;
+}
+
+std::optional<Carrier> call_supervisor(const std::string& folder) {
+  const std::optional<AgentSetup> setup = read_addresses(folder, agents_name);
+  return setup ? call_supervisor(*setup) : std::nullopt;
+}
+
+std::optional<Carrier> call_supervisor(const AgentSetup& setup) {
+  const std::vector<std::string>& hosts = setup.names;
   const Clock::time_point end = Clock::now() + time_for_a_takeover;
   for (unsigned attempt = 0; attempt * hosts_in_an_attempt < hosts.size() && Clock::now() < end;) {
-    const std::optional<Answer> answer = find_office(setup.key(), hosts, *port, attempt);
+    const std::optional<Answer> answer =
+        find_office(setup.key(), hosts, setup.agents_port, attempt);
     if (!answer) {
       ++attempt;
     } else if (std::optional<Carrier> carrier = call(answer->office, setup.key())) {

@@ -17,9 +17,10 @@
 
 namespace landfall::launch {
 
-/// Only a lasting job has the fourth. The last has the size, the keeper and the id, one to a line.
-inline constexpr std::array files_of_remote_job{"hosts", "ports", "secret", "agent-hosts",
-                                                "remote-launch"};
+/// Only a lasting job has the fourth, and only others the fifth. The last has the size, the keeper
+/// and the id, one to a line.
+inline constexpr std::array files_of_remote_job{"hosts",       "ports",    "secret",
+                                                "agent-hosts", "launcher", "remote-launch"};
 
 /// The name and the text in a `file` message. Empty if it is none of those.
 std::pair<std::string, std::string> split_file(const std::string& text);
@@ -38,6 +39,8 @@ class RemoteFolder {
   void name_job(const std::string& keeper, const std::string& id);
   /// Lists each rank with the host that `slots` now gives it, and the port that it has taken.
   void follow(const membership::Roster& roster, std::span<const HostSlot> slots);
+  /// Of a lasting job, which may have been given more.
+  void list_hosts(const AgentSetup& setup);
   /// Sends the files to a command whose copy may be from an earlier supervisor. Any thread may.
   void answer(Carrier& caller, const Message& request) const;
 
@@ -58,6 +61,11 @@ class RemoteFolder {
 /// A connection to the present supervisor of the lasting job that has this folder. Empty if the job
 /// is of another kind, or none of its agents answers. It outwaits a takeover.
 std::optional<Carrier> call_supervisor(const std::string& folder);
+/// The same, for an agent of the job.
+std::optional<Carrier> call_supervisor(const AgentSetup& setup);
+/// Or to the launcher, if the job is of another kind.
+std::optional<Carrier> call_any_supervisor(const std::string& folder);
+bool is_folder_of_remote_job(const std::string& folder);
 
 /// Such as "node1:24598".
 std::string address_of(const std::string& host, std::uint16_t port);

@@ -14,6 +14,7 @@
 #include "launch/guardian.hpp"
 #include "launch/job_id.hpp"
 #include "launch/lasting_job.hpp"
+#include "launch/pool.hpp"
 #include "launch/remote_folder.hpp"
 #include "launch/remote_ranks.hpp"
 #include "launch/succession.hpp"
@@ -39,6 +40,8 @@ std::string secret_text() {
 }
 
 Rank size_of(const RemoteJobSpec& spec, std::size_t slots) {
+  if (spec.ranks == 0 && spec.recovery.max_ranks != 0)
+    return std::min<std::size_t>(slots, spec.recovery.max_ranks);
   if (spec.ranks <= slots) return spec.ranks != 0 ? spec.ranks : static_cast<Rank>(slots);
   throw std::invalid_argument(fmt::format("{} has room for {} ranks, not {}: add hosts or slots",
                                           spec.hosts_file, slots, spec.ranks));
@@ -92,7 +95,8 @@ bootstrap::Endpoints addresses_of(const std::string& host) {
 
 /// What follows from the hosts file and the options, and so is the same on every host.
 struct Layout {
-  Layout(const RemoteJobSpec& spec, bool shares_agents) : recovery(spec.recovery) {
+  Layout(const RemoteJobSpec& spec, bool shares_agents)
+      : recovery(spec.recovery), shares_agents(shares_agents) {
     // Only once, since it may be a pipe.
     setup.hosts = bootstrap::read_file(spec.hosts_file, "hosts file");
     const std::vector<HostSlot> listed = parse_hosts(setup.hosts, spec.hosts_file);
@@ -128,7 +132,9 @@ struct Layout {
     setup.patience = patience_with_silence().count();
     if (spec.keeper_port != 0) setup.port = spec.keeper_port + 1;
     setup.variables = options_for_ranks(spec.environment);
-    setup.variables["LANDFALL_SIZE"] = std::to_string(size);
+    setup.variables["LANDFALL_SIZE"] = std::to_string(std::max(size, recovery.max_ranks));
+    if (recovery.max_ranks > size)
+      setup.variables[bootstrap::founders_variable] = std::to_string(size);
     // The name of rank 0's host may give another address there than where it is called from.
     std::string& called_at = setup.variables[bootstrap::called_at_variable] = ",";
     for (const wire::Endpoint& at : addresses_of(hosts.front()))
@@ -151,6 +157,7 @@ struct Layout {
   }
 
   Recovery recovery;
+  bool shares_agents;
   AgentSetup setup;
   std::vector<Berth> berths;
   std::vector<Berth> spares;
@@ -163,10 +170,13 @@ int supervise_agents(const RemoteJobSpec& spec, Layout layout, unsigned fan_out)
   const std::string id = layout.setup.id_of_ranks();
   raise_descriptor_limit();
   const Guardian guardian(spec.job_dir);
-  RemoteRanks ranks(
-      {layout.setup, static_cast<Place>(layout.hosts.size()), fan_out, guardian.registry()},
-      layout.berths, layout.spares);
-  RemoteFolder folder(guardian.job_dir(), ranks.slots(), layout.setup);
+  RemoteRanks ranks({layout.setup, static_cast<Place>(layout.hosts.size()), fan_out,
+                     guardian.registry(), layout.shares_agents},
+                    layout.berths, layout.spares, recovery.max_ranks);
+  const auto founders = static_cast<Rank>(layout.berths.size());
+  const auto pool = std::make_shared<Pool>(ranks, recovery, founders);
+  ranks.on_request = std::bind_front(&Pool::answer, pool);
+  RemoteFolder folder(guardian.job_dir(), ranks.slots(), ranks.agents().setup());
   LaunchLog log({.secret_file = folder.secret_file(), .job_id = id},
                 {.port = spec.keeper_port,
                  .replacement_time = recovery.replacement_time(),
@@ -184,12 +194,15 @@ int supervise_agents(const RemoteJobSpec& spec, Layout layout, unsigned fan_out)
        .recovery = recovery,
        .must_be_joined = must_be_joined(ranks.size(), spec.environment),
        .log = &log,
-       .on_roster = [&](const membership::Roster& now) { folder.follow(now, ranks.slots()); }}));
+       .on_roster = [&](const membership::Roster& now) { folder.follow(now, ranks.slots()); },
+       .pool = pool.get(),
+       .founders = founders}));
 }
 
 /// By this host's own name if the file has that, which spares the name server a question for each
-/// line from each host.
-Place own_place(const Layout& layout, const std::string& given, const std::string& source) {
+/// line from each host. Empty if the file lacks it, and the job may take more.
+std::optional<Place> own_place(const Layout& layout, const std::string& given,
+                               const std::string& source) {
   const std::string name = absl::AsciiStrToLower(given.empty() ? own_host() : given);
   const std::vector<std::string>& hosts = layout.hosts;
   for (const std::string& each : {name, given.empty() ? name.substr(0, name.find('.')) : name}) {
@@ -203,10 +216,29 @@ Place own_place(const Layout& layout, const std::string& given, const std::strin
     if (std::ranges::any_of(addresses_of(hosts[place]), is_here)) places.push_back(place);
   }
   if (places.size() == 1) return places.front();
+  if (places.empty() && layout.recovery.max_ranks > 0) return std::nullopt;
   throw std::invalid_argument(fmt::format(
       "{} of the job's hosts in {} is {}: give --host this one's name as the file has it",
       places.empty() ? "none" : "more than one", source,
       given.empty() ? "this one" : bootstrap::quote(given)));
+}
+
+/// Gets a place in the running job for a host that its file does not list.
+void enlist(AgentSetup& setup, const std::string& host, const std::string& source) try {
+  const auto within = bootstrap::join_timeout_from_environment();
+  const auto call = [&] { return call_supervisor(setup); };
+  using namespace std::chrono_literals;
+  setup.place = ask_pool({.kind = PoolRequest::Kind::enlist,
+                          .hosts = host,
+                          .within_ms = static_cast<std::uint64_t>(within / 1ms)},
+                         call)
+                    .place;
+  setup.names.resize(std::max<std::size_t>(setup.names.size(), setup.place + 1),
+                     setup.names.front());
+  setup.names[setup.place] = parse_hosts(host, "--host").at(0).host;
+} catch (const std::runtime_error& error) {
+  throw std::runtime_error(fmt::format("{} is not in {}, and cannot be added to the job: {}",
+                                       bootstrap::quote(host), source, error.what()));
 }
 
 }  // namespace
@@ -216,7 +248,7 @@ Environment options_for_ranks(Environment environment) {
   std::erase_if(environment, [](const auto& each) { return !each.first.starts_with("LANDFALL_"); });
   // The agent sets most of these. An inherited one would lead into another job.
   for (const char* ours : {"PID", "NOTES", "MOVES", "RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST",
-                           "SECRET_FILE", "RANKS_MEET_AT"}) {
+                           "SECRET_FILE", "RANKS_MEET_AT", "FOUNDERS", "SUCCESSOR"}) {
     const auto found = environment.find(std::string("LANDFALL_") + ours);
     if (found != environment.end()) found->second.clear();
   }
@@ -265,11 +297,13 @@ int run_as_listed_agent(const RemoteJobSpec& given, const std::string& host) {
   if (spec.keeper_port == 0) spec.keeper_port = usual_keeper_port;
   Layout layout(spec, /*shares_agents=*/true);
   AgentSetup& setup = layout.setup;
-  setup.place = own_place(layout, host, spec.hosts_file);
+  const std::optional<Place> place = own_place(layout, host, spec.hosts_file);
+  setup.place = place.value_or(0);
   setup.supervisor = {layout.hosts.front()};
   if (layout.recovery.is_on()) {
     setup.logins.clear();
     layout.make_lasting(spec, spec.job_dir);
+    if (!place) enlist(setup, host.empty() ? own_host() : host, spec.hosts_file);
     // The first host may be coming back to a job that has gone on without it.
     if (setup.place == 0 && !find_office(setup.key(), setup.names, setup.agents_port))
       return layout.found(spec, /*fan_out=*/0);

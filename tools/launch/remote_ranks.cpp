@@ -25,23 +25,24 @@ constexpr std::chrono::seconds time_to_leave{2};
 }  // namespace
 
 RemoteRanks::RemoteRanks(Agents::Plan plan, const std::vector<Berth>& berths,
-                         std::vector<Berth> spares)
+                         std::vector<Berth> spares, Rank size)
     : spares_(std::move(spares)),
       hosts_(plan.places),
-      agents_(std::move(plan),
-              {.on_link = std::bind_front(&RemoteRanks::begin_link, this),
-               .on_message = std::bind_front(&RemoteRanks::take, this),
-               .on_loss = std::bind_front(&RemoteRanks::lose, this),
-               .on_text =
-                   [this](Place place, std::size_t stream, std::string_view line) {
-                     printers_.at(stream).print(fmt::format("{}{}\n", hosts_[place].label, line));
-                   },
-               .on_request = std::ref(on_request)}) {
+      agents_(std::move(plan), {.on_link = std::bind_front(&RemoteRanks::begin_link, this),
+                                .on_message = std::bind_front(&RemoteRanks::take, this),
+                                .on_loss = std::bind_front(&RemoteRanks::lose, this),
+                                .on_text = std::bind_front(&RemoteRanks::take_text, this),
+                                .on_request = std::ref(on_request)}) {
   for (const Berth& berth : berths) ranks_.push_back({berth});
+  // Commands need some host for each rank, and learn from the log that it is vacant.
+  const State vacant{.berth = {{berths.front().slot.host}}, .is_killed = true, .has_berth = false};
+  ranks_.resize(std::max<std::size_t>(size, berths.size()), vacant);
+  name_hosts();
 }
 
 void RemoteRanks::begin_link(Place place) {
-  hosts_[place].is_leaving = hosts_[place].has_resigned = false;
+  Host& host = hosts_[place];
+  host.has_notice = host.is_released = host.is_leaving = host.has_resigned = false;
   if (!moves_.empty()) agents_.send(place, {.kind = Kind::move, .text = moves_});
   if (!keeper_.empty()) agents_.send(place, {.kind = Kind::keeper, .text = keeper_});
 }
@@ -65,7 +66,10 @@ void RemoteRanks::recall(const Notebook& kept) {
   kept.get("spares", spares_);
   kept.get("resumes", resumes_);
   for (std::string line; kept.get(page_of("moves after", moves_.size()), line);) moves_ += line;
+  agents_.recall_places(kept);
+  hosts_.resize(agents_.places());
   agents_.recall(kept);
+  kept.get("successors", successors_);
   for (Rank rank = 0; rank < size(); ++rank) {
     State& state = ranks_[rank];
     if (!kept.get(page_of("rank", rank), state) || state.process == 0 || state.ending) continue;
@@ -73,10 +77,16 @@ void RemoteRanks::recall(const Notebook& kept) {
       send_start(rank, /*may_reboot=*/true);
     if (state.is_killed) agents_.send(state.berth.place, {Kind::kill, rank, state.process});
   }
+  for (const auto& [rank, state] : successors_) {
+    agents_.summon(state.berth.place, /*may_reboot=*/false);
+    if (!state.ending) send_start(rank, state);
+  }
+  name_hosts();
 }
 
 std::vector<Council::Stake> RemoteRanks::remember(Notebook& notebook) const {
   notebook.put("spares", spares_);
+  notebook.put("successors", successors_);
   notebook.put("resumes", resumes_);
   // A page is sent whole whenever it changes.
   for (std::size_t at = 0, end = 0; at < moves_.size(); at = end) {
@@ -150,7 +160,8 @@ void RemoteRanks::restart(Rank rank) {
   if (may_reboot && agents_.is_present(place))
     agents_.give_up(place, {no_connection}, "it has been told to end");
   agents_.summon(place, may_reboot);
-  state = {.berth = state.berth, .process = state.process + 1, .resumes = resumes_};
+  const std::uint32_t next = state.last_process + 1;
+  state = {.berth = state.berth, .process = next, .resumes = resumes_, .last_process = next};
   excuse(rank);
   send_start(rank, may_reboot);
 }
@@ -159,11 +170,14 @@ void RemoteRanks::send_start(Rank rank, bool may_reboot) {
   const State& state = ranks_[rank];
   Host& host = hosts_[state.berth.place];
   if (host.running.empty()) host.label = fmt::format("[{}] ", rank);
-  host.name = state.berth.slot.host;
   agents_.summon(state.berth.place, may_reboot);
   host.running.insert(rank);
-  agents_.send(state.berth.place,
-               {Kind::start, rank, state.process, state.resumes, window_for(size())});
+  send_start(rank, state);
+}
+
+void RemoteRanks::send_start(Rank rank, const State& state) {
+  agents_.send(state.berth.place, {Kind::start, rank, state.process, state.resumes,
+                                   window_for(size()), state.is_successor ? "successor" : ""});
 }
 
 std::optional<Ending> RemoteRanks::ending_of(Rank rank) {
@@ -173,6 +187,10 @@ std::optional<Ending> RemoteRanks::ending_of(Rank rank) {
   const Host& host = hosts_[ranks_[rank].berth.place];
   const bool has_more_to_say = !host.running.empty() || (council_ && !host.has_resigned);
   if (host.is_leaving && has_more_to_say && Clock::now() < host.left_at + time_to_leave)
+    return std::nullopt;
+  // One with a notice is about to say that it leaves, and no restart must go to it before that.
+  if (host.has_notice && !host.is_leaving && host.running.empty() &&
+      agents_.is_heard(ranks_[rank].berth.place) && Clock::now() < host.left_at + time_to_leave)
     return std::nullopt;
   return ranks_[rank].ending;
 }
@@ -216,6 +234,7 @@ bool RemoteRanks::is_silent(Rank rank) {
 /// Its agent is not leaving, as for a reboot. Or the keeper has retired a process that is stopped,
 /// or a new agent has come in place of a lost one.
 bool RemoteRanks::is_host_well(const Ending& ending) {
+  if (is_draining(host_of(ending.rank))) return false;
   if (ending.cause == Ending::Cause::retired) return stop_of(ending.rank).has_value();
   const std::scoped_lock lock(agents_.mutex());
   const Place place = ranks_[ending.rank].berth.place;
@@ -227,27 +246,6 @@ bool RemoteRanks::can_restart(Rank rank) {
   const std::scoped_lock lock(agents_.mutex());
   const Place place = ranks_[rank].berth.place;
   return !(hosts_[place].is_leaving && agents_.setup().is_task) && agents_.is_usable(place);
-}
-
-std::optional<std::string> RemoteRanks::move(Rank rank, bool is_host_lost) {
-  const std::scoped_lock lock(agents_.mutex());
-  Berth& berth = ranks_[rank].berth;
-  // The lost host may be a spare that has other slots.
-  if (is_host_lost)
-    std::erase_if(spares_, [&](const Berth& spare) { return spare.slot.host == berth.slot.host; });
-  const auto spare = std::ranges::find_if(spares_, [this](const Berth& each) {
-    return !hosts_[each.place].is_leaving &&
-           (agents_.starts_agent_in(each.place) ||
-            (agents_.is_present(each.place) && agents_.silence_of(each.place) < longest_lull));
-  });
-  if (spare == spares_.end()) return std::nullopt;
-  hosts_[berth.place].running.erase(rank);
-  berth = *spare;
-  spares_.erase(spare);
-  const std::string line = fmt::format("{} {}", rank, as_hosts_file({&berth.slot, 1}));
-  agents_.send_to_all({.kind = Kind::move, .number = moves_.size(), .text = line});
-  moves_ += line;
-  return berth.slot.host;
 }
 
 bool RemoteRanks::may_finish(const membership::Job& stage) {
@@ -274,6 +272,7 @@ void RemoteRanks::take(Place place, const Message& message) {
   Host& host = hosts_[place];
   if (message.kind == Kind::leaving && !std::exchange(host.is_leaving, true))
     host.left_at = Clock::now();
+  host.has_notice |= message.kind == Kind::notice;
   if (message.kind == Kind::output && message.stream < printers_.size() && !is_handing_over_)
     print(place, message);
   if (message.kind == Kind::flush) {
@@ -283,6 +282,7 @@ void RemoteRanks::take(Place place, const Message& message) {
     }
   }
   host.has_resigned |= message.kind == Kind::resigned;
+  if (take_for_successor(place, message)) return;
   if (!host.running.contains(message.rank) || ranks_[message.rank].process != message.process) {
     // The order may have been lost with an earlier supervisor.
     if (message.kind == Kind::stopped && council_)
@@ -295,11 +295,15 @@ void RemoteRanks::take(Place place, const Message& message) {
   }
 }
 
+Ending RemoteRanks::ending_in(const Message& message) {
+  return {.rank = message.rank,
+          .exit = {static_cast<int>(message.number), static_cast<int>(message.stream)},
+          .notes = bootstrap::Notes::parse(message.text)};
+}
+
 void RemoteRanks::take_end(Place place, const Message& message) {
   excuse(message.rank);
-  const Ending ending{.rank = message.rank,
-                      .exit = {static_cast<int>(message.number), static_cast<int>(message.stream)},
-                      .notes = bootstrap::Notes::parse(message.text)};
+  const Ending ending = ending_in(message);
   if (!council_ || !ending.exit.ok()) return end(ending);
   // A success must not outlive this host while the rank's results do not.
   hosts_[place].running.erase(ending.rank);
@@ -346,11 +350,19 @@ void RemoteRanks::lose(Place place, const Exit& exit, const std::string& cause) 
   if (!host.running.empty())
     printers_[1].say(fmt::format("the job lacks its agent on {}: {}", host.name, cause));
   for (const Rank rank : std::set(host.running)) end({rank, exit, Ending::Cause::host_lost});
+  for (auto& [rank, successor] : successors_) {
+    if (successor.berth.place == place) successor.ending = {rank, exit, Ending::Cause::host_lost};
+  }
+  host.problem = cause + (host.last_error.empty() ? "" : " (" + host.last_error + ")");
+  host.last_error.clear();
+  host.has_notice = false;
 }
 
 void RemoteRanks::end(const Ending& ending) {
   State& state = ranks_[ending.rank];
-  hosts_[state.berth.place].running.erase(ending.rank);
+  Host& host = hosts_[state.berth.place];
+  host.running.erase(ending.rank);
+  if (host.has_notice && !host.is_leaving) host.left_at = Clock::now();
   state.ending = ending;
   ::kill(::getpid(), SIGCHLD);
 }

@@ -7,24 +7,16 @@
 #include "launch/council.hpp"
 #include "launch/folder_copies.hpp"
 #include "launch/ranks.hpp"
+#include "launch/spares.hpp"
 
 namespace landfall::launch {
-
-/// Room for one rank under an agent.
-struct Berth {
-  HostSlot slot;
-  Place place = 0;
-
-  static auto fields(auto& m) {
-    return std::tie(m.slot.host, m.slot.port, m.slot.login, m.slot.rack, m.place);
-  }
-};
 
 /// The ranks of a job as children of its agents. It prints their output.
 class RemoteRanks final : public Ranks {
  public:
-  /// `berths` has one for each rank.
-  RemoteRanks(Agents::Plan plan, const std::vector<Berth>& berths, std::vector<Berth> spares);
+  /// `berths` has one for each rank that founds the job. Any others up to `size` are vacant.
+  RemoteRanks(Agents::Plan plan, const std::vector<Berth>& berths, std::vector<Berth> spares,
+              Rank size = 0);
   ~RemoteRanks() override {
     agents_.stop();
     for (Printer& printer : printers_) printer.drain();
@@ -64,6 +56,44 @@ class RemoteRanks final : public Ranks {
   bool can_restart(Rank rank) override;
   std::optional<std::string> move(Rank rank, bool is_host_lost) override;
 
+  // For the pool, on the supervisor's thread. They are in remote_hosts.cpp.
+
+  enum class Presence : std::uint8_t { absent, awaited, heard, going };
+
+  Spares& spares() { return spares_; }
+  [[nodiscard]] const std::string& host_of(Rank rank) const { return ranks_[rank].berth.slot.host; }
+  /// Empty for a host that the job has never had.
+  [[nodiscard]] std::vector<Place> places_of(const std::string& host) const;
+  /// Of the agent there. One that has fallen silent is `going` too.
+  Presence presence_of(Place place);
+  /// Those whose agents have had SIGTERM, and have not been released.
+  std::vector<std::string> hosts_with_notice();
+  /// No process is put on these, unless there is no other way.
+  void set_draining(std::set<std::string> hosts) { draining_ = std::move(hosts); }
+  [[nodiscard]] bool is_draining(const std::string& host) const { return draining_.contains(host); }
+  bool is_fit(const Berth& spare);
+  /// With those of `slots` that are on it. It is away until it has an agent.
+  void add_host(const std::string& host, const std::vector<HostSlot>& slots);
+  /// Starts an agent there, if that is this process's task.
+  void summon(Place place);
+  /// Why the host's last agent was lost or did not come, if so.
+  std::string problem_of(const std::string& host);
+  void forget_problem(const std::string& host);
+  /// Has its agents leave. Returns whether the job needs nothing more of them.
+  bool release(const std::string& host);
+  /// Takes the berth from a rank that has been left out, if it still has one.
+  void vacate(Rank rank);
+
+  /// Starts the rank's next process on a spare, beside any present one. False if none is left.
+  bool start_successor(Rank rank);
+  [[nodiscard]] const std::string& host_of_successor(Rank rank) const {
+    return successors_.at(rank).berth.slot.host;
+  }
+  bool has_lost_successor(Rank rank);
+  void drop_successor(Rank rank);
+  /// It becomes the present process, in place of one that has ended or been killed.
+  void adopt_successor(Rank rank);
+
  private:
   struct State {
     Berth berth;
@@ -72,9 +102,15 @@ class RemoteRanks final : public Ranks {
     std::optional<std::chrono::milliseconds> stop{};
     std::uint32_t resumes = 0;
     bool is_killed = false;
+    bool has_berth = true;
+    bool is_successor = false;
+    /// An agent ignores an order with a number that it has had, as from a successor that was
+    /// dropped.
+    std::uint32_t last_process = 0;
 
     static auto fields(auto& m) {
-      return std::tie(m.berth, m.process, m.ending, m.resumes, m.is_killed);
+      return std::tie(m.berth, m.process, m.ending, m.resumes, m.is_killed, m.has_berth,
+                      m.is_successor, m.last_process);
     }
   };
 
@@ -84,6 +120,10 @@ class RemoteRanks final : public Ranks {
     std::set<Rank> running{};
     /// By rank, process and stream.
     std::map<std::tuple<Rank, std::uint32_t, std::uint32_t>, Lines> lines{};
+    std::string problem{};
+    std::string last_error{};  ///< Of the command that starts its agent.
+    bool has_notice = false;
+    bool is_released = false;
     bool is_leaving = false;
     bool has_resigned = false;
     Clock::time_point left_at{};
@@ -99,7 +139,17 @@ class RemoteRanks final : public Ranks {
   std::vector<Council::Stake> remember(Notebook& notebook) const;
   void begin_link(Place place);
   void send_start(Rank rank, bool may_reboot);
+  void send_start(Rank rank, const State& state);
+  void take_text(Place place, std::size_t stream, std::string_view line);
+  void name_hosts();
+  [[nodiscard]] Presence presence(Place place) const;
+  [[nodiscard]] bool may_take(const Berth& spare) const;
+  void free_berth(State& state, bool is_host_lost);
+  void tell_of_move(Rank rank, const Berth& berth);
+  /// False unless it is about a successor.
+  bool take_for_successor(Place place, const Message& message);
   void take(Place place, const Message& message);
+  static Ending ending_in(const Message& message);
   void take_end(Place place, const Message& message);
   /// With the mutex, once no one host's loss can take what has been printed.
   void after_copying(std::function<void()> then);
@@ -112,7 +162,10 @@ class RemoteRanks final : public Ranks {
   void excuse(Rank rank);
 
   std::vector<State> ranks_;
-  std::vector<Berth> spares_;
+  std::map<Rank, State> successors_;
+  Spares spares_;
+  std::set<std::string> draining_;
+  std::map<std::string, std::set<Place>> places_;  ///< By host.
   std::vector<Host> hosts_;
   std::string moves_;
   std::string keeper_;

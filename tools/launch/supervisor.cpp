@@ -9,6 +9,7 @@
 
 #include "bootstrap/environment.hpp"
 #include "launch/job_status.hpp"
+#include "launch/pool.hpp"
 #include "launch/printing.hpp"
 #include "launch/signal_queue.hpp"
 #include "membership/electorate.hpp"
@@ -27,6 +28,7 @@ constexpr auto time_to_terminate = 2s;
 constexpr auto time_to_abort = 1s;
 /// A killed rank on another host is waited for until that has brought no output for so long.
 constexpr auto time_for_output = 1s;
+constexpr auto time_to_exit_as_planned = 1s;
 constexpr auto log_period = 100ms;
 /// A job that is ending waits so long for a job folder that does not answer.
 constexpr auto time_for_the_log = 3s;
@@ -45,6 +47,8 @@ class Supervisor {
         ranks_(ranks),
         start_(supervision.start),
         log_(supervision.log),
+        pool_(supervision.pool),
+        founders_(supervision.founders),
         on_roster_(supervision.on_roster),
         save_(supervision.save),
         recovery_(supervision.recovery),
@@ -62,6 +66,7 @@ class Supervisor {
   int run() {
     if (!has_started_all_) has_started_all_ = start_ranks();
     for (collect_exits(); !live_.empty(); collect_exits()) {
+      if (pool_ != nullptr) look_at(*pool_);
       remember();
       if (phase_ == Phase::reporting && only_stopped_ranks_remain()) escalate();
       if (Clock::now() >= next_look_for_stops_) end_stopped_ranks();
@@ -71,6 +76,7 @@ class Supervisor {
       if (deadline_ && Clock::now() >= *deadline_) escalate();
     }
     remember();
+    if (pool_ != nullptr) pool_->close();
     const JobStatus status = status_of(endings_, history(), demands_);
     if (!status.reason.empty()) say(status.reason);
     if (failures_ > failures_named) {
@@ -112,6 +118,7 @@ class Supervisor {
   void remember() {
     if (!save_) return;
     Notebook notebook;
+    if (pool_ != nullptr) pool_->remember(notebook);
     notebook.put("live", wire::RankSet(std::vector(live_.begin(), live_.end())));
     notebook.put("left out", wire::RankSet(std::vector(left_out_.begin(), left_out_.end())));
     each_page([&](const char* name, const auto& value) { notebook.put(name, value); });
@@ -124,9 +131,23 @@ class Supervisor {
     return phase_ == Phase::running && interrupted_by_ == 0;
   }
 
+  void look_at(Pool& pool) {
+    for (const Rank rank : pool.look(*log_, {live_, left_out_, is_recovering()})) {
+      left_out_.erase(rank);
+      live_.insert(rank);
+    }
+    if (pool.is_closed() && interrupted_by_ == 0) interrupt(SIGTERM);
+  }
+
+  /// The process in hand, if the rank has a successor, which the log may name already.
+  [[nodiscard]] std::optional<wire::Member> predecessor_of(Rank rank) const {
+    return pool_ != nullptr ? pool_->predecessor_of(rank) : std::nullopt;
+  }
+
   /// False if a signal has ended the job first.
   bool start_ranks() {
-    for (Rank rank = 0; rank < ranks_.size(); ++rank) {
+    for (Rank rank = founders_; rank < ranks_.size(); ++rank) left_out_.insert(rank);
+    for (Rank rank = 0; rank < std::min(founders_, ranks_.size()); ++rank) {
       for (const int number : signals_.take(Clock::now())) handle_signal(number);
       if (interrupted_by_ != 0) return false;
       start_(rank);
@@ -249,7 +270,10 @@ class Supervisor {
         if (end.cause == Cause::exit && is_shut_out(end.rank)) end.cause = Cause::shut_out;
       }
       if (phase_ == Phase::running) add_the_retired(ended);
-      for (Ending& end : ended) end.locate_in(history());
+      for (Ending& end : ended) {
+        end.locate_in(history());
+        if (const auto process = predecessor_of(end.rank)) end.generation = process->generation;
+      }
     }
     in_hand_ = std::move(ended);
     // The log is about to say less of them, and a successor would take that for all.
@@ -319,12 +343,39 @@ class Supervisor {
   /// A retired process may be stopped or cut off for good, so nothing waits for its exit.
   void add_the_retired(std::vector<Ending>& ended) {
     for (const Rank rank : live_) {
-      if (!log_->is_retired_by_others(rank)) continue;
+      const std::optional<Cause> cause = find_removal(rank);
+      if (!cause) continue;
       // How it ends no longer matters, even if that is with 0 or with an unheard failure.
-      std::erase_if(ended, [&](const Ending& end) { return end.rank == rank; });
-      ended.push_back({rank, {.code = EXIT_FAILURE}, Cause::retired});
+      const bool has_ended =
+          std::erase_if(ended, [&](const Ending& end) { return end.rank == rank; }) > 0;
+      if (cause == Cause::drained && !has_ended && lets_it_exit(rank)) continue;
+      leaving_since_.erase(rank);
+      ended.push_back({rank, {.code = EXIT_FAILURE}, *cause});
       ranks_.kill(rank);
     }
+  }
+
+  /// Whether the log is done with the process in hand, and why.
+  [[nodiscard]] std::optional<Cause> find_removal(Rank rank) const {
+    const membership::Job* const job = log_->job();
+    if (job == nullptr || rank >= job->size()) return std::nullopt;
+    const wire::Member& newest = job->roster()[rank];
+    const wire::Member process = predecessor_of(rank).value_or(newest);
+    const bool is_retired = log_->is_retired_by_others(rank);
+    // One that has been dismissed may exit before the keeper has entered that.
+    if ((is_retired && job->has_left_as_planned(rank)) ||
+        (job->has_dismissed(process.life) && (!job->holds(process) || ranks_.ending_of(rank))))
+      return Cause::drained;
+    if (is_retired || (process.run == newest.run && newest.generation > process.generation))
+      return Cause::retired;
+    return std::nullopt;
+  }
+
+  /// One that leaves as planned may have output to flush.
+  bool lets_it_exit(Rank rank) {
+    const auto waited = Clock::now() - leaving_since_.try_emplace(rank, Clock::now()).first->second;
+    if (waited >= time_to_exit_as_planned) ranks_.kill(rank);
+    return waited < 2 * time_to_exit_as_planned;
   }
 
   /// No replacement could join, so each would only use up a restart.
@@ -369,6 +420,11 @@ class Supervisor {
     std::vector<Rank> all;
     for (const Ending& end : ended) {
       all.push_back(end.rank);
+      const auto process = predecessor_of(end.rank);
+      if (process && !end.exit.ok() && end.cause != Cause::host_lost) {
+        log_->retire_process(*process);
+        continue;
+      }
       (end.exit.ok()                   ? finished
        : end.cause == Cause::host_lost ? lost
                                        : failed)
@@ -496,6 +552,12 @@ class Supervisor {
       return Remedy::left_out;
     }
     if (is_beyond_remedy(end, history()) || lacks_a_majority_) return Remedy::none;
+    if (pool_ != nullptr && pool_->is_closing()) return Remedy::none;
+    if (const auto host = pool_ != nullptr ? pool_->hand_over(end.rank) : std::nullopt) {
+      stopped_for_.erase(end.rank);
+      say(fmt::format("{}; it goes on at {}", end.describe(), *host));
+      return Remedy::restarted;
+    }
     // Until the job has started, the others look for every rank where the hosts file has it.
     if (job == nullptr) return restart(end) ? Remedy::restarted : Remedy::none;
     if (is_over) return go_on_without(end) ? Remedy::left_out : Remedy::none;
@@ -588,6 +650,8 @@ class Supervisor {
   Ranks& ranks_;
   std::function<void(Rank)> start_;
   LaunchLog* log_;
+  Pool* pool_;
+  Rank founders_;
   std::function<void(const membership::Roster&)> on_roster_;
   std::pair<const membership::Job*, std::uint64_t> told_roster_;
   std::function<bool(Notebook)> save_;
@@ -603,6 +667,7 @@ class Supervisor {
   std::optional<Clock::time_point> waits_since_;
   std::set<Rank> live_;
   std::set<Rank> left_out_;
+  std::map<Rank, Clock::time_point> leaving_since_;
   std::vector<Rank> unentered_;  ///< They have exited with 0, and the log does not say so yet.
   Clock::time_point unentered_since_;
   std::vector<Ending> in_hand_;  ///< They have been found, and not dealt with.

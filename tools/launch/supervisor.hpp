@@ -9,6 +9,8 @@
 
 namespace landfall::launch {
 
+class Pool;
+
 struct Supervision {
   /// Starts a rank. Signals are passed on from before the first.
   std::function<void(Rank)> start;
@@ -21,6 +23,9 @@ struct Supervision {
   /// Ranks then decide for themselves what to do about a failure or a signal, within Slurm's
   /// limits.
   bool is_under_slurm = false;
+  /// If the job's hosts may come and go. It needs the log.
+  Pool* pool = nullptr;
+  Rank founders = max_ranks;  ///< Any higher ranks begin as vacancies.
 
   // In a lasting job, signals that would end it are for the agents.
 

@@ -1,0 +1,136 @@
+#pragma once
+
+#include <mutex>
+#include <set>
+
+#include "launch/launch_log.hpp"
+#include "launch/pool_request.hpp"
+#include "launch/recovery.hpp"
+#include "launch/remote_ranks.hpp"
+
+namespace landfall::launch {
+
+/// Lets the hosts of a job come and go. It drains them, takes in new and returning ones, and fills
+/// vacant ranks. At each look it brings the log's plan and the successors into line with what is
+/// wanted, so the next supervisor goes on from any point. See docs/internals/drains.md.
+///
+/// Whatever finds that a host should go, such as for being slow, needs only `drain`.
+class Pool {
+ public:
+  /// How the supervisor's ranks stand.
+  struct Roll {
+    const std::set<Rank>& live;
+    const std::set<Rank>& left_out;
+    bool is_recovering = true;
+  };
+
+  /// `ranks` must outlive this object. The job begins with `founders` of them.
+  Pool(RemoteRanks& ranks, const Recovery& recovery, Rank founders, const Notebook& kept = {});
+
+  /// For a command. Only this call is for the agents' thread.
+  void answer(Carrier& caller, const Message& message);
+
+  /// Returns the vacant ranks that have come to life.
+  std::vector<Rank> look(LaunchLog& log, const Roll& roll);
+  /// Gives these hosts back by then. `id` names the drain, and is new.
+  void drain(std::uint64_t id, std::vector<std::string> hosts, Calendar::time_point deadline);
+  /// The process that the rank's successor is to follow, if it has one.
+  [[nodiscard]] std::optional<wire::Member> predecessor_of(Rank rank) const;
+  /// Makes the successor the rank's process, and names its host. Empty if there is none.
+  std::optional<std::string> hand_over(Rank rank);
+  /// Most hosts have been told to end. So the job only saves, and is then to be ended.
+  [[nodiscard]] bool is_closing() const { return state_.is_closing; }
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+  /// The job has ended, which frees all its hosts.
+  void close();
+  void remember(Notebook& notebook) const;
+
+ private:
+  using Job = membership::Job;
+  using Plan = membership::Plan;
+
+  struct Drain {
+    std::vector<std::string> hosts{};
+    Calendar::time_point began{};
+    Calendar::time_point deadline{};
+    bool is_forced = false;  ///< The host goes whatever the job does, as after SIGTERM.
+
+    static auto fields(auto& m) { return std::tie(m.hosts, m.began, m.deadline, m.is_forced); }
+  };
+
+  struct Addition {
+    std::vector<std::string> hosts{};
+    Calendar::time_point deadline{};
+
+    static auto fields(auto& m) { return std::tie(m.hosts, m.deadline); }
+  };
+
+  struct Succession {
+    wire::Member before{};  ///< A vacancy, for a rank that comes.
+    std::uint64_t stages = 0;
+    Calendar::time_point began{};
+
+    static auto fields(auto& m) { return std::tie(m.before, m.stages, m.began); }
+  };
+
+  struct State {
+    std::map<std::uint64_t, Drain> drains{};
+    std::map<std::uint64_t, Addition> additions{};
+    std::map<Rank, Succession> successions{};
+    Rank wanted = 0;  ///< Vacant ranks are filled up to so many.
+    bool is_closing = false;
+
+    static auto fields(auto& m) {
+      return std::tie(m.drains, m.additions, m.successions, m.wanted, m.is_closing);
+    }
+  };
+
+  /// What one look goes by.
+  struct Scene {
+    LaunchLog& log;
+    const Roll& roll;
+    Calendar::time_point now;
+    std::map<Rank, const Drain*> leavers{};  ///< With the drain that is most urgent for each.
+
+    /// The newest stage, if it works in views. Only that can follow a plan.
+    [[nodiscard]] const Job* job() const;
+  };
+
+  // Requests, in pool_requests.cpp.
+  void take_requests(const Scene& scene);
+  void take(const PoolRequest& request, const Scene& scene);
+  void check_drain(const std::vector<std::string>& hosts, const Scene& scene) const;
+  void add(const PoolRequest& request, const std::vector<HostSlot>& slots, const Scene& scene);
+  void settle(std::uint64_t id, PoolAnswer answer);
+  void judge_drains(const Scene& scene);
+  std::optional<PoolAnswer> judge(const Drain& drain, const Scene& scene);
+  [[nodiscard]] std::string explain_delay(Rank rank, const Scene& scene) const;
+  void judge_additions(const Scene& scene);
+
+  // Hosts and ranks, in pool.cpp.
+  void take_notices(const Scene& scene);
+  void find_leavers(Scene& scene);
+  void tend_hosts(const Scene& scene);
+  std::vector<Rank> tend_successors(const Scene& scene);
+  void withdraw(Rank rank, const Scene& scene, bool is_host_at_fault);
+  void plan_departures(const Scene& scene);
+  void plan_arrivals(const Scene& scene);
+  bool start_successor(Rank rank, const Scene& scene);
+  /// How many more ranks may leave without a successor.
+  [[nodiscard]] std::int64_t room_to_shrink(const Scene& scene) const;
+  [[nodiscard]] std::vector<Rank> ranks_on(const std::vector<std::string>& hosts,
+                                           const Scene& scene) const;
+  [[nodiscard]] std::size_t count_comers() const;
+
+  RemoteRanks& ranks_;
+  Recovery recovery_;
+  State state_;
+  bool is_closed_ = false;
+
+  std::mutex mutex_;  ///< For the rest.
+  std::vector<PoolRequest> requests_;
+  std::map<std::uint64_t, PoolAnswer> answers_;
+  bool has_ended_ = false;
+};
+
+}  // namespace landfall::launch
