@@ -3,3 +3,4 @@
 source "$(dirname "${BASH_SOURCE[0]}")/../harness/base.sh"
 
 on_hosts() { build ../launcher/wave -O2 -lm && steps ssh_hosts; }
+on_a_pool() { build ../launcher/wave -O2 -lm && steps ssh_hosts changing_pool; }

@@ -16,7 +16,7 @@
 #include <time.h>
 #include <unistd.h>
 
-static long P, R, W, STEPS, SAVE, NAP, IDLE, BREAK;
+static long P, R, W, STEPS, SAVE, NAP, IDLE, BREAK, HEED;
 static landfall_rank me;
 static landfall_node* node;
 static landfall_queue* queue;
@@ -219,7 +219,7 @@ typedef struct {
   landfall_checkpoints* checkpoints;
   landfall_rank* owner;
   part* parts;
-  uint64_t digest;
+  uint64_t digest, notices;
 } share;
 #define EACH_PART(s, p)                               \
   for (part* p = (s)->parts; p < (s)->parts + P; p++) \
@@ -256,7 +256,11 @@ static landfall_code take_step(share* s, long step) {
   EACH_PART(s, p) { sum += p->hash, peak = fmax(peak, p->peak); }
   MUST(landfall_allreduce(all, &sum, 1, landfall_uint64, landfall_sum, landed, in(&g)));
   MUST(landfall_allreduce(all, &peak, 1, landfall_double, landfall_max, landed, in(&g)));
+  s->notices = HEED && landfall_view_notice(s->view);
+  if (HEED)
+    MUST(landfall_allreduce(all, &s->notices, 1, landfall_uint64, landfall_sum, landed, in(&g)));
   code = await(&g, "allreduce");
+  if (HEED && !code && s->parts[0].u) say("took %ld", step);
   s->digest = stir(s->digest, sum);
   EACH_PART(s, p) { p->u[step % (R * W)] += 1 / (1 + peak); }
   return code;
@@ -307,8 +311,8 @@ static landfall_code solve(share* s) {
   for (long step = r.step + 1; step <= STEPS; step++) {
     if (BREAK) return landfall_revoked;
     if ((code = take_step(s, step))) return code;
-    if (step % SAVE == 0 && (code = save(s, step))) return code;
-    if (NAP) usleep(NAP);
+    if ((step % SAVE == 0 || s->notices) && (code = save(s, step))) return code;
+    if (NAP && (!HEED || access("hurry", F_OK))) usleep(NAP);
   }
   say("RESULT %016" PRIx64, s->digest);
   group g;
@@ -319,7 +323,7 @@ static landfall_code solve(share* s) {
 }
 
 static landfall_code work(landfall_view* view, landfall_checkpoints* checkpoints) {
-  share s = {view, checkpoints, calloc(P, sizeof(landfall_rank)), calloc(P, sizeof(part)), 0};
+  share s = {view, checkpoints, calloc(P, sizeof(landfall_rank)), calloc(P, sizeof(part)), 0, 0};
   MUST(landfall_deal_parts(view, s.owner, P));
   for (long i = 0; i < P; i++) {
     if (s.owner[i] != me) continue;
@@ -344,6 +348,8 @@ int main(void) {
   P = setting("WAVE_PARTS", 12), R = setting("WAVE_ROWS", 32), W = setting("WAVE_WIDTH", 2048);
   STEPS = setting("WAVE_STEPS", 200), SAVE = setting("WAVE_SAVE", 10);
   NAP = setting("WAVE_NAP_US", 0), IDLE = setting("WAVE_IDLE", 0), BREAK = setting("WAVE_BREAK", 0);
+  HEED =
+      setting("WAVE_HEED", 0);  // It saves when it has a notice, and naps until there is `hurry`.
   MUST(landfall_queue_create(push, NULL, &queue));
   for (int i = 0; i < workers; i++)
     sem_init(&crew[i].bell, 0, 0), pthread_create(&crew[i].thread, NULL, serve, &crew[i]);
