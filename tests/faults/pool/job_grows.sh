@@ -8,7 +8,7 @@ job = launch(f"landfall run --job-dir job --hosts hosts --max-ranks 4 -- {SOLVER
 expect_work_on([0])
 succeed(begin("add", [1]))
 expect_work_on([0, 1])
-if "2 running" not in (seen := sh("landfall status job 2>&1; echo status $?")) or "status 0" not in seen:
+if "2 running, 2 retired" not in (seen := sh("landfall status job 2>&1 || echo failed")) or "failed" in seen:
     bug(f"with two vacant ranks, status says: {seen}")
 for pid in pids(5):
     os.kill(pid, signal.SIGKILL)
