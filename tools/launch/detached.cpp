@@ -178,6 +178,16 @@ void keep_file(const fs::path& folder, const std::string& text) {
   job.write_once(name, contents);
 }
 
+/// Of the hosts that `landfall add` has given the job from this folder, one to a line.
+constexpr const char* added_file = "added";
+
+void take_in_added(const fs::path& folder, std::vector<std::string>& logins) {
+  std::ifstream added(folder / added_file);
+  for (std::string login; std::getline(added, login);) {
+    if (!login.empty() && std::ranges::count(logins, login) == 0) logins.push_back(login);
+  }
+}
+
 /// The user's end of an errand. It asks the setup's logins in turn, and follows the first that
 /// can tell.
 class Follower {
@@ -259,7 +269,8 @@ class Follower {
       return false;
     if (excuse_.empty() || host.is_followed) excuse_ = host.said;
     // The hosts that had no copy a moment ago may have one now.
-    if (host.is_followed && !is_the_only) {
+    if (host.is_followed) take_in_added(own_folder_, setup_.logins);
+    if (host.is_followed && setup_.logins.size() > 1) {
       unasked_ = setup_.logins.size();
       setup_.place = 0;
     }
@@ -297,6 +308,11 @@ std::vector<std::string> logins_in(const std::vector<HostSlot>& slots) {
 bool is_folder_of_detached(const fs::path& folder) {
   std::error_code is_unreadable;
   return fs::exists(folder / record_file, is_unreadable);
+}
+
+void note_added_hosts(const fs::path& folder, const std::vector<HostSlot>& slots) {
+  std::ofstream added(folder / added_file, std::ios::app);
+  for (const std::string& login : logins_in(slots)) added << login << '\n';
 }
 
 void attend_to_detached(const AgentSetup& setup, Carrier& carrier) {
@@ -393,6 +409,7 @@ int attach(const std::string& path) {
   setup.logins = {has_all || (record.at("is_local") && host == own_host()) ? "" : host};
   if (const Command hosts = record.value("hosts", Command{}); !has_all && !hosts.empty())
     setup.logins = hosts;
+  if (!has_all) take_in_added(path, setup.logins);
   setup.program = record.at("program");
   setup.remote_start = record.at("remote_start").get<Command>();
   if (const auto status = Follower(setup, path).await_status()) return *status;

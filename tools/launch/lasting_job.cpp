@@ -78,7 +78,8 @@ int serve_as_supervisor() {
       setup);
   const auto founders = static_cast<Rank>(charter.berths.size());
   const auto pool = std::make_shared<Pool>(ranks, charter.recovery, founders, kept);
-  ranks.on_request = [folder, pool](Carrier& caller, const Message& request) {
+  ranks.on_request = [folder, pool, &ranks](Carrier& caller, const Message& request) {
+    folder->list_hosts(ranks.agents().setup());
     folder->answer(caller, request);
     pool->answer(caller, request);
   };

@@ -255,6 +255,13 @@ std::optional<wire::Member> Pool::predecessor_of(Rank rank) const {
   return found == state_.successions.end() ? std::nullopt : std::optional(found->second.before);
 }
 
+bool Pool::owes_a_handover(const Job& job) const {
+  return std::ranges::any_of(state_.successions, [&](const auto& each) {
+    const auto& [rank, succession] = each;
+    return rank < job.size() && job.roster()[rank].generation > succession.before.generation;
+  });
+}
+
 std::optional<std::string> Pool::hand_over(Rank rank) {
   if (state_.successions.erase(rank) == 0) return std::nullopt;
   ranks_.adopt_successor(rank);

@@ -36,6 +36,8 @@ class Pool {
   void drain(std::uint64_t id, std::vector<std::string> hosts, Calendar::time_point deadline);
   /// The process that the rank's successor is to follow, if it has one.
   [[nodiscard]] std::optional<wire::Member> predecessor_of(Rank rank) const;
+  /// Whether the log names a successor that is not yet its rank's process here.
+  [[nodiscard]] bool owes_a_handover(const membership::Job& job) const;
   /// Makes the successor the rank's process, and names its host. Empty if there is none.
   std::optional<std::string> hand_over(Rank rank);
   /// Most hosts have been told to end. So the job only saves, and is then to be ended.

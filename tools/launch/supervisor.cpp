@@ -296,7 +296,8 @@ class Supervisor {
     for (const Ending& end : ended) handle_exit(end);
     if (log_ == nullptr || log_->job() == nullptr || phase_ != Phase::running) return;
     const std::pair roster(log_->job(), log_->job()->changes());
-    if (on_roster_ && std::exchange(told_roster_, roster) != roster && !live_.empty())
+    if (on_roster_ && (pool_ == nullptr || !pool_->owes_a_handover(*log_->job())) &&
+        std::exchange(told_roster_, roster) != roster && !live_.empty())
       on_roster_(log_->job()->roster());
     end_latecomers();
   }
