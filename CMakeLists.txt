@@ -46,6 +46,7 @@ if(LANDFALL_BUILD_TOOLS)
   add_subdirectory(bench/layers)
   if(PROJECT_IS_TOP_LEVEL)  # bench/any_version adds its own copy.
     add_subdirectory(bench/programs)
+    add_subdirectory(bench/drain)
   endif()
   add_subdirectory(examples)
   landfall_use_precompiled(program_headers landfall_bench landfall_chaos landfall_chaos_judge

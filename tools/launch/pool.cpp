@@ -13,6 +13,8 @@ using Step = membership::Plan::Step;
 
 constexpr const char* page = "pool";
 constexpr auto pause_between_tries = 5s;
+/// A host that a cloud has reclaimed may take logins for so long after its notice.
+constexpr auto time_to_be_switched_off = 3min;
 
 /// Whether nothing has happened to the rank, and the plan has not been applied to it.
 bool is_as_before(const membership::Job& job, const wire::Member& before) {
@@ -61,6 +63,10 @@ void Pool::drain(std::uint64_t id, std::vector<std::string> hosts, Calendar::tim
 void Pool::take_notices(const Scene& scene) {
   const std::vector<std::string> noticed = ranks_.hosts_with_notice();
   if (noticed.empty()) return;
+  if (scene.job() == nullptr || scene.roll.live.size() < 2) {
+    for (const std::string& host : noticed) let_go(host, scene);
+    return;
+  }
   for (const std::string& host : noticed) {
     const std::uint64_t id = bootstrap::hash_of_stage(host) & ~std::uint64_t{1};
     if (state_.drains.contains(id)) continue;
@@ -71,6 +77,11 @@ void Pool::take_notices(const Scene& scene) {
   if (2 * ranks_on(noticed, scene).size() <= scene.roll.live.size() || state_.is_closing) return;
   ranks_.say("most hosts have been told to end, so the job saves and then fails");
   state_.is_closing = true;
+}
+
+void Pool::let_go(const std::string& host, const Scene& scene) {
+  ranks_.release(host);
+  ranks_.spares().note_loss(host, scene.now).next_try = scene.now + time_to_be_switched_off;
 }
 
 std::vector<Rank> Pool::ranks_on(const std::vector<std::string>& hosts, const Scene& scene) const {

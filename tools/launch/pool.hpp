@@ -111,6 +111,8 @@ class Pool {
 
   // Hosts and ranks, in pool.cpp.
   void take_notices(const Scene& scene);
+  /// For one that has had SIGTERM.
+  void let_go(const std::string& host, const Scene& scene);
   void find_leavers(Scene& scene);
   void tend_hosts(const Scene& scene);
   std::vector<Rank> tend_successors(const Scene& scene);

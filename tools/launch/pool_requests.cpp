@@ -20,8 +20,6 @@ using Step = membership::Plan::Step;
 
 /// A rank to which the plan has been applied is gone in a moment, so a drain waits for that.
 constexpr auto time_to_leave = 3s;
-/// A host that a cloud has reclaimed may take logins for so long after its notice.
-constexpr auto time_to_be_switched_off = 3min;
 constexpr std::size_t most_answers = 1024;
 
 template <typename... Args>
@@ -226,9 +224,7 @@ std::optional<PoolAnswer> Pool::judge(const Drain& drain, const Scene& scene) {
     is_closed_ |= state_.is_closing && (is_in_vain || is_late || ranks.empty() ||
                                         std::ranges::any_of(ranks, is_leaving));
     if (!ranks.empty() && !is_in_vain && !is_late && !is_closed_) return std::nullopt;
-    ranks_.release(drain.hosts.front());
-    ranks_.spares().note_loss(drain.hosts.front(), scene.now).next_try =
-        scene.now + time_to_be_switched_off;
+    let_go(drain.hosts.front(), scene);
     if (ranks.empty()) return PoolAnswer{Outcome::done};
     if (is_closed_) return PoolAnswer{Outcome::failed, "the job ends"};
   } else if (ranks.empty()) {
