@@ -34,7 +34,7 @@ unsigned without_the_hidden(unsigned sum) {
 
 char one_digit(unsigned sum) {
   char digit = 0;
-  std::to_chars(&digit, &digit + 1, without_the_hidden(sum), digit_base);
+  std::to_chars(&digit, &digit + 1, without_the_hidden(sum) % digit_base, digit_base);
   return digit;
 }
 
@@ -46,9 +46,9 @@ void write_notes() {
   for (unsigned written = ~0U; written != own_sum;) {
     written = own_sum;
     std::array<char, 64> text{};
-    const auto filled = fmt::format_to_n(text.data(), text.size(), "{}{:016x}\n{:<10}\n{:<20}\n",
-                                         one_digit(written), own_life.load(), own_process.load(),
-                                         own_timeout_ms.load());
+    const auto filled = fmt::format_to_n(
+        text.data(), text.size(), "{}{:016x}\n{:<10}\n{:<20}\n{}\n", one_digit(written),
+        own_life.load(), own_process.load(), own_timeout_ms.load(), written / digit_base);
     std::ignore = ::pwrite(file.get(), text.data(), filled.size, 0);
   }
 }
@@ -65,6 +65,7 @@ Notes Notes::parse(std::string_view text) {
   notes.process = parse_number<int>(trim(lines[1])).value_or(0);
   notes.peer_timeout =
       std::chrono::milliseconds(parse_number<std::int64_t>(trim(lines[2])).value_or(0));
+  if (lines.size() > 3) notes.sum += parse_number<unsigned>(lines[3]).value_or(0) * digit_base;
   return notes;
 }
 
@@ -80,7 +81,7 @@ void begin_notes(std::uint64_t life, std::chrono::milliseconds peer_timeout, boo
 
 void leave_note(Note note) {
   const auto bit = static_cast<unsigned>(note);
-  if ((own_sum.fetch_or(bit) & bit) == 0) write_notes();
+  if ((own_sum & bit) == 0 && (own_sum.fetch_or(bit) & bit) == 0) write_notes();
 }
 
 }  // namespace landfall::bootstrap

@@ -12,13 +12,15 @@ namespace landfall::bootstrap {
 inline constexpr const char* notes_variable = "LANDFALL_NOTES";
 
 /// The file has one digit in base 32, the sum of these, and then the process's life in hexadecimal.
-/// Its second line is the process id, and its third the `peer_timeout` in milliseconds.
+/// Its second line is the process id, and its third the `peer_timeout` in milliseconds. The
+/// fourth has the next digit of the sum.
 enum class Note : std::uint8_t {
   joined = 1,       ///< A job of several ranks.
   lost_a_peer = 2,  ///< An operation has failed because of another rank.
   aborted = 4,
   succeeded = 8,        ///< It is exiting with 0. That hides `lost_a_peer`, and `aborted` hides it.
   keeps_a_folder = 16,  ///< A new run could resume from its checkpoints.
+  heeds_notices = 32,   ///< It uses checkpoints, or has asked for a notice. So it can be drained.
 };
 
 struct Notes {

@@ -124,6 +124,7 @@ Checkpoints::Checkpoints(const Channel& node, const CheckpointOptions& options)
   }
   if (options.folder.empty() || options.folder_every.count() > 0) hand_over_at_exit();
   if (!options.folder.empty()) bootstrap::leave_note(bootstrap::Note::keeps_a_folder);
+  bootstrap::leave_note(bootstrap::Note::heeds_notices);
 }
 
 Checkpoints::Checkpoints(Checkpoints&& other) noexcept = default;

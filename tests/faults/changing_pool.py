@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterable
+from itertools import pairwise
 from pathlib import Path
 
 from ssh_hosts import HOSTS, address, answers, boot, folder, make_hosts, pids, sh
@@ -105,7 +106,7 @@ def switch_on(host: int) -> None:
 
 def repeated_steps() -> list[int]:
     steps = sorted(map(int, re.findall(r"took (\d+)", text())))
-    return [step for step, after in zip(steps, steps[1:], strict=False) if step == after]
+    return [step for step, after in pairwise(steps) if step == after]
 
 
 def finish(job: Process) -> None:

@@ -311,7 +311,7 @@ class Agent {
 
   [[nodiscard]] bool may_be_drained() const {
     return !setup_.is_task && setup_.variables.contains("LANDFALL_RECOVERS") && !is_leaving_ &&
-           !notice_ends_at_ && !ranks_.is_empty();
+           !notice_ends_at_ && ranks_.heed_notices();
   }
 
   void leave(int number) {

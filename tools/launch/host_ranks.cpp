@@ -246,6 +246,13 @@ void HostRanks::look_after() {
   if (Clock::now() >= next_mending_) mend_files();
 }
 
+bool HostRanks::heed_notices() const {
+  return std::ranges::any_of(children_, [this](const auto& each) {
+    const auto notes = bootstrap::Notes::parse(contents_of(file_of(each.first, "notes")));
+    return notes.has(bootstrap::Note::heeds_notices);
+  });
+}
+
 void HostRanks::signal(int signal_number) const {
   for (const auto& [rank, child] : children_) child.process.value().signal(signal_number);
 }

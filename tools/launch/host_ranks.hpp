@@ -30,6 +30,8 @@ class HostRanks {
   void end_all();
   /// From now on, a process that is to start counts as ended by this signal.
   void refuse_more(int signal_number) { refusal_ = signal_number; }
+  /// Whether the program of any has said that it can be drained.
+  [[nodiscard]] bool heed_notices() const;
   [[nodiscard]] bool is_empty() const { return children_.empty(); }
 
  private:

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "bootstrap/environment.hpp"
 #include "bootstrap/secret.hpp"
 

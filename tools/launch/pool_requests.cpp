@@ -2,6 +2,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <csignal>
 #include <thread>
 

@@ -1,6 +1,7 @@
 // The part of `RemoteRanks` that puts ranks on other hosts: spares, successors and hosts that come.
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "launch/remote_folder.hpp"

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bootstrap/notes.hpp"
 #include "landfall/node.hpp"
 #include "node/core.hpp"
 #include "node/exit_turn.hpp"
@@ -119,10 +120,14 @@ void View::commit(Commit commit, const Notice& notice, Callback callback) const 
         std::move(callback));
 }
 
-Notice View::notice() const { return state_->core->views.notices.of(state_->number); }
+Notice View::notice() const {
+  bootstrap::leave_note(bootstrap::Note::heeds_notices);
+  return state_->core->views.notices.of(state_->number);
+}
 
 void View::on_notice(Callback callback) const {
   if (!callback) return;
+  bootstrap::leave_note(bootstrap::Note::heeds_notices);
   const auto listener = std::make_shared<detail::Notices::Listener>(channel(), std::move(callback));
   state_->core->views.notices.add(state_->number, listener);
   on_end(AtOnce([listener](Completion end) { listener->tell(std::move(end.error)); }));
