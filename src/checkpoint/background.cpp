@@ -28,8 +28,8 @@ void Background::note_restored() {
 void Background::start(const Group& group, const Plan& plan, KeptParts kept) {
   await();
   *is_called_off_ = false;
-  auto work = [this, group = group.aside(), label = plan.label, began = Clock::now(),
-               share = Share{{}, plan.share.parts, plan.share.checked},
+  auto work = [this, group = group.aside(Group::Lane::folder), label = plan.label,
+               began = Clock::now(), share = Share{{}, plan.share.parts, plan.share.checked},
                kept = std::move(kept)]() mutable {
     const Error error = error_of([&] { write(group, label, std::move(share), kept); });
     kept.clear();

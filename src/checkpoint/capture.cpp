@@ -32,7 +32,7 @@ class Capture {
     compare();
     choose_memory();
     copy_and_sum();
-    return {{parts_.begin(), parts_.end()}, std::move(old_pins_)};
+    return {{parts_.begin(), parts_.end()}, std::move(old_pins_), unchanged_over_changed_};
   }
 
  private:
@@ -128,6 +128,9 @@ class Capture {
         item.is_copied = true;
       }
       sizes_[index] = item.is_copied || item.differs ? size : 0;
+      // A block that has no predecessor, as in a first save, tells nothing of the next.
+      if (item.old != nullptr)
+        unchanged_over_changed_ += (item.differs ? -1 : 1) * static_cast<std::int64_t>(size);
     }
     for (const auto& [part, kept] : parts_) kept->allocate_the_rest();
   }
@@ -156,6 +159,7 @@ class Capture {
   std::vector<std::size_t> sizes_;  ///< How much of each block the present pass reads.
   std::map<PartId, std::shared_ptr<KeptPart>> parts_;
   std::vector<BlockPlace> old_pins_;
+  std::int64_t unchanged_over_changed_ = 0;
 };
 
 }  // namespace

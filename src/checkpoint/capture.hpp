@@ -8,6 +8,7 @@ struct Captured {
   KeptParts parts{};
   /// Those that the last checkpoint has pinned too. They have not been read.
   std::vector<BlockPlace> old_pins{};
+  std::int64_t unchanged_over_changed = 0;  ///< In bytes.
 
   /// Throws `invalid_argument` if the program has written under one of those pins. No block is held
   /// for this, so it can run while the others travel.

@@ -43,8 +43,9 @@ Group::Group(View view, Waiter waiter)
   waiter_.watch(view_, view_.channel(collectives_channel));
 }
 
-Group Group::aside() const {
+Group Group::aside(Lane lane) const {
   Group other = *this;
+  other.lane_ = lane;
   other.collectives_ = nullptr;
   other.store_ = nullptr;
   return other;
@@ -92,6 +93,18 @@ std::vector<Site> Group::gather_sites() {
                   detail::site_of(view_.channel()).rack};
   return reduce(std::move(sites),
                 [](Site lower, Site higher) { return lower.kernel != 0 ? lower : higher; });
+}
+
+std::vector<Rank> Group::unite(std::span<const Rank> ranks) {
+  std::vector<std::uint32_t> is_named;
+  for (const Rank rank : view_.members())
+    is_named.push_back(std::ranges::binary_search(ranks, rank) ? 1 : 0);
+  is_named = reduce(std::move(is_named), Reduce::max);
+  std::vector<Rank> named;
+  for (Seat seat = 0; seat < is_named.size(); ++seat) {
+    if (is_named[seat] != 0) named.push_back(rank_at(seat));
+  }
+  return named;
 }
 
 void Group::together(const std::function<void()>& step) { throw_if(agree_on(step)); }

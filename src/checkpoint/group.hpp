@@ -20,11 +20,15 @@ class Group {
   static constexpr unsigned collectives_channel = View::channel_count - 2;
   static constexpr unsigned store_channel = View::channel_count - 1;
 
+  /// Each has tags of its own.
+  enum class Lane : std::uint8_t { calls, folder, advance };
+
   Group(View view, Waiter waiter);
 
   /// The same members, for a second thread whose steps keep an order of their own. No drain or exit
   /// waits for those, and a member that leaves fails them without ending the view.
-  [[nodiscard]] Group aside() const;
+  [[nodiscard]] Group aside(Lane lane) const;
+  [[nodiscard]] Lane lane() const { return lane_; }
 
   [[nodiscard]] const View& view() const { return view_; }
   [[nodiscard]] Seat seat() const { return seat_; }
@@ -47,6 +51,9 @@ class Group {
     return reduce(std::vector{value}, [](const T& lower, const T&) { return lower; }).front();
   }
 
+  /// The members that any of them names, in rising order.
+  std::vector<Rank> unite(std::span<const Rank> ranks);
+
   /// Runs `step` here, and waits until every member has run its own. If one throws an error that
   /// `is_agreed`, this throws the same on all. Running out of memory counts as `try_again`.
   void together(const std::function<void()>& step);
@@ -64,6 +71,7 @@ class Group {
   View view_;
   Waiter waiter_;
   Seat seat_;
+  Lane lane_ = Lane::calls;
   std::shared_ptr<Collectives> collectives_;  ///< Null in a group that works `aside`.
   std::shared_ptr<Store> store_;
   std::vector<Site> sites_;

@@ -34,14 +34,14 @@ Callback Posts::count_one() {
 }
 
 void Posts::post(Rank destination, Tag tag, std::span<const ConstBuffer> pieces) {
-  detail::send(channel_, destination, tag, pieces, count_one(), options_for(tag),
+  detail::send(channel_, destination, tag + shift_, pieces, count_one(), options_for(tag),
                {.is_inner = true});
 }
 
 void Posts::post(Rank source, Tag tag, std::span<const MutableBuffer> pieces) {
   PostOptions options = options_for(tag);
   options.exact_size = true;
-  detail::receive(channel_, source, tag, pieces, count_one(), options, {.is_inner = true});
+  detail::receive(channel_, source, tag + shift_, pieces, count_one(), options, {.is_inner = true});
 }
 
 void Posts::await() {

@@ -17,11 +17,13 @@ class Posts {
   static constexpr Tag wants_tag = entries_tag + 1;
   static constexpr Tag blocks_tag = entries_tag + 2;
   static constexpr Tag reduce_tag = entries_tag + 3;
+  static constexpr Tag tags_in_a_lane = 4;
 
   /// `memory` owns the buffers, and is kept until all have ended.
   Posts(const Group& group, std::shared_ptr<const void> memory)
       : channel_(group.view().channel(Group::collectives_channel)),
         waiter_(group.waiter()),
+        shift_(static_cast<Tag>(group.lane()) * tags_in_a_lane),
         memory_(std::move(memory)) {}
 
   void post(Rank destination, Tag tag, std::span<const ConstBuffer> pieces);
@@ -48,6 +50,7 @@ class Posts {
 
   Channel channel_;
   Waiter waiter_;
+  Tag shift_;
   std::shared_ptr<const void> memory_;
   std::shared_ptr<State> state_ = std::make_shared<State>();
 };

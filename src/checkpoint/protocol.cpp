@@ -96,6 +96,7 @@ Restored Protocol::try_to_restore(const View& view, std::vector<PartId> parts) {
     stage_ = Stage::outside;
     has_served_ = true;
     if (background_) background_->stop();
+    advance_.stop();
     if (uses_memory()) handover_->serve(view);
     group_.emplace(view, waiter_);
     if (uses_memory()) handover_->enter(*group_);
@@ -290,19 +291,12 @@ void Protocol::save(Save save) {
 /// Any member's notice counts, whoever has yet to hear. It comes before the commit, with which all
 /// then get the plan.
 std::optional<Notice> Protocol::agree_on_notice() {
-  const Notice own = group_->view().notice();
+  const View& view = group_->view();
+  const Notice own = OwnNode(node_).core().views.notices.unheld(view.number());
   if (group_->reduce(std::vector{own ? 1U : 0U}, Reduce::max).front() == 0) return std::nullopt;
-  const std::span<const Rank> members = group_->view().members();
-  std::vector<std::uint32_t> leaves;
-  for (const Rank rank : members)
-    leaves.push_back(std::ranges::binary_search(own.leaving, rank) ? 1 : 0);
-  leaves = group_->reduce(std::move(leaves), Reduce::max);
-  Notice all;
-  for (Seat seat = 0; seat < members.size(); ++seat) {
-    if (leaves[seat] != 0) all.leaving.push_back(members[seat]);
-  }
+  Notice all{.leaving = group_->unite(own.leaving)};
   // Members that have heard of different plans may name all between them.
-  if (all.leaving.size() == members.size()) return std::nullopt;
+  if (all.leaving.size() == view.members().size()) return std::nullopt;
   return all;
 }
 
@@ -380,6 +374,7 @@ std::optional<Notice> Protocol::save_in_memory(Save& save) {
                               ? note_of(two_levels_note, TwoLevels{plan.label, status.standing})
                               : note_of(saved_note, plan.label)};
   commit_written();
+  if (!notice) advance_.offer(*group_, last_, captured.unchanged_over_changed);
   if (!background_) return notice;
 
   // A run that has lost its folder must hear of it, so its saves wait for the folder's answer.

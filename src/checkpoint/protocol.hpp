@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "checkpoint/advance.hpp"
 #include "checkpoint/background.hpp"
 #include "checkpoint/capture.hpp"
 #include "checkpoint/copies.hpp"
@@ -110,7 +111,8 @@ class Protocol {
   /// Its commit has not been seen to succeed, though it may have.
   std::optional<Written> written_;
   Commit last_commit_{};
-  Entry final_base_{};                    ///< The folder's base when the work ended.
+  Entry final_base_{};  ///< The folder's base when the work ended.
+  Advance advance_{node_, copies_};
   std::optional<Background> background_;  ///< Only with both levels.
 };
 

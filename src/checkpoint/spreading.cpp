@@ -131,11 +131,12 @@ Pairs spread(Group& group, Copies& copies, const Spreading& spreading) {
       to_fetch.push_back({group.rank_at(first), ImageName{label.nonce, part}.key()});
   }
 
-  Published published(group.store());
+  std::optional<Published> published;
   if (!popular.empty()) {
+    published.emplace(group.store());
     group.together([&] {
       for (const PartId part : popular) {
-        if (census[part].first == group.seat()) published.add({label.nonce, part}, *held.at(part));
+        if (census[part].first == group.seat()) published->add({label.nonce, part}, *held.at(part));
       }
     });
   }

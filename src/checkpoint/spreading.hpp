@@ -17,7 +17,7 @@ struct Spreading {
   std::span<const Rank> leaving{};          ///< The members whose copies do not count, likewise.
   std::function<void()> meanwhile = [] {};  ///< Runs while the blocks travel.
   /// Runs once this member has its parts, and before the call returns on any member.
-  std::function<void()> last_step{};
+  std::function<void()> last_step = [] {};
 };
 
 /// All members call it. Afterwards two hosts that stay have each part, and this member has those

@@ -1,4 +1,5 @@
 // A planned departure loses no copy of a checkpoint, and a fault during one is an ordinary fault.
+#include "checkpoint/handover.hpp"
 #include "membership/log.hpp"
 #include "tests/checkpoint/job.hpp"
 #include "tests/views/views.hpp"
@@ -8,6 +9,7 @@ namespace {
 
 using membership::Plan;
 using testing::ElementsAre;
+using testing::Pair;
 
 class Draining {
  public:
@@ -59,6 +61,35 @@ TEST_P(DrainAndACrash, TwoPartnersLeaveAndAnyOtherIsLostBeforeTheRestore) {
   drain.expect_to_leave({1, 4});
   drain.job.lose(GetParam());
   drain.job.expect_to_resume_from(11);
+}
+
+/// How many members have each part of the checkpoints in memory.
+std::map<std::uint64_t, int> count_copies(Job& job) {
+  std::map<std::uint64_t, int> counts;
+  for (const auto& [rank, member] : job.members) {
+    for (const auto& [name, parcel] : checkpoint::Handover::of(job.nodes[rank])->copies()->images())
+      ++counts[name.part];
+  }
+  return counts;
+}
+
+/// Ranks 1 and 3 keep each other's copies.
+TEST(Drain, CopiesALastingStateBeforeTheProgramHasNotice) {
+  Draining drain(4);
+  ASSERT_THAT(drain.job.save(10), all_succeed());
+  drain.give_notice({1});
+  EXPECT_THAT(count_copies(drain.job), ElementsAre(Pair(0, 2), Pair(1, 3), Pair(2, 2), Pair(3, 3)));
+  drain.save_and_change(11);
+  drain.expect_to_leave({1});
+  drain.job.lose(3);
+  drain.job.expect_to_resume_from(11);
+}
+
+TEST(Drain, CopiesNoStateAheadThatChangesAnyway) {
+  Draining drain(4);
+  ASSERT_THAT(drain.job.save(11), all_succeed());
+  drain.give_notice({1});
+  EXPECT_THAT(count_copies(drain.job), Each(Pair(testing::_, 2)));
 }
 
 TEST(Drain, GivesEveryMemberTheSameNotice) {

@@ -274,7 +274,7 @@ void ViewAgent::Reporter::follow_log() {
 void ViewAgent::Reporter::pass_on_notice() {
   const membership::Job& job = follower_.job();
   if (std::exchange(noticed_length_, job.transcript().length()) == job.transcript().length())
-    return;
+    return agent_.notices.look();
   Notice notice;
   for (const auto& [member, step, deadline] : job.notice()) {
     if (member.is_vacancy()) {
