@@ -197,7 +197,9 @@ TEST_P(AtEveryFileOperation, NoConfirmedStepIsLost) {
   std::mt19937 dice(GTEST_FLAG_GET(random_seed) + signal + (has_second_run ? 100 : 0));
   std::set<std::string> verbs;
   for (const Rank victim : {0, 1}) {
-    for (int operation = 1 + dice() % stride; !HasFailure(); operation += stride) {
+    // A write in the background is called off at any point, so a count may miss the one rename.
+    const int first = has_both_levels && victim == 0 && stride == 1 ? 0 : 1;
+    for (int operation = first + dice() % stride; !HasFailure(); operation += stride) {
       SCOPED_TRACE(fmt::format("rank {}, operation {}", victim, operation));
       Trial trial(phase, signal, victim, operation, has_both_levels);
       if (!trial.await_fault()) break;

@@ -3,6 +3,7 @@
 //
 // Its state is its history: each save adds the run's letter. It says what it restores and what is
 // confirmed. If it is to finish, operations are counted only from then on.
+// The operation 0 is the first rename.
 //
 // With BOTH_LEVELS set, it saves each state twice: in the background, and then `to_folder`. It then
 // speaks only of what is in the folder, and calls `finish` while a write is under way.
@@ -76,7 +77,10 @@ int main(int argc, char** argv) try {
   is_counting = !finishes;
   const test::FileHook hook(words[0], [words](const std::string& operation) {
     static std::atomic<int> count = 0;
-    if (words.size() < 6 || !is_counting || ++count != std::stoi(words[5])) return 0;
+    if (words.size() < 6 || !is_counting) return 0;
+    const int wanted = std::stoi(words[5]);
+    if ((wanted == 0 && !operation.starts_with("rename")) || ++count != std::max(wanted, 1))
+      return 0;
     say("fault " + operation);
     return std::raise(std::stoi(words[4]));
   });
