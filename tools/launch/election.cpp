@@ -49,6 +49,11 @@ Answer Election::answer(const Question& question, Clock::time_point now) {
   Answer answer{office_, life_, term_, ledger_.position(), is_orphan(now)};
   if (has_resigned_) answer.life = 0;
   if (has_resigned_ || question.office.launch != office_.launch) return answer;
+  // On crowded hosts, many may have taken slow predecessors for dead.
+  if (question.candidate != 0 && (phase_ != Phase::polling || question.candidate > life_)) {
+    defers_until_ = now + time_to_defer / 2;
+    if (phase_ == Phase::polling) rest(now);
+  }
   if (question.wants_records) answer.records = ledger_.records_after(question.position);
   answer.has_voted =
       answer.is_orphan && question.claim > term_ && question.position >= ledger_.position();
@@ -71,7 +76,7 @@ std::vector<Voter> Election::others() const {
 }
 
 /// Hosts that are going come last.
-std::vector<Voter> Election::predecessors() const {
+std::vector<Voter> Election::predecessors(std::size_t most) const {
   std::vector<const Voters::value_type*> order;
   for (const auto& each : ledger_.voters()) order.push_back(&each);
   std::ranges::sort(order, [](const auto* one, const auto* other) {
@@ -80,14 +85,14 @@ std::vector<Voter> Election::predecessors() const {
   });
   auto next = std::ranges::find(order, life_, [](const auto* each) { return each->second.life; });
   std::vector<Voter> nearest;
-  while (next != order.begin() && nearest.size() < predecessors_asked)
+  while (next != order.begin() && nearest.size() < most)
     nearest.push_back((*--next)->second);
   return nearest;
 }
 
 std::vector<Election::Call> Election::calls_to(const std::vector<Voter>& voters) const {
   const Question question{office_, phase_ == Phase::claiming ? term_ : 0, ledger_.position(),
-                          phase_ == Phase::fetching};
+                          phase_ == Phase::fetching, phase_ == Phase::polling ? life_ : 0};
   std::vector<Call> calls;
   calls.reserve(voters.size());
   for (const Voter& voter : voters) calls.push_back({round_, voter, question});
@@ -98,7 +103,7 @@ std::vector<Election::Call> Election::begin(Phase phase, const std::vector<Voter
                                             Clock::time_point now) {
   phase_ = phase;
   ++round_;
-  phase_ends_at_ = now + (phase == Phase::asking ? time_for_predecessors : time_for_everybody);
+  phase_ends_at_ = now + (phase <= Phase::asking ? time_for_predecessors : time_for_everybody);
   unanswered_ = voters.size();
   in_favour_ = {life_};
   newest_ = {};
@@ -116,24 +121,27 @@ bool Election::has_most() const {
   });
 }
 
-/// In the end any may, but seldom, since each candidate calls everybody.
-bool Election::should_stand(Clock::time_point now) {
-  const bool is_first = in_favour_.size() == 1;
-  return is_first ||
-         (now > orphan_from_ + time_to_defer && random_() % ledger_.voters().size() == 0);
+std::vector<Election::Call> Election::stand_or_defer(Clock::time_point now) {
+  const std::size_t voters = ledger_.voters().size();
+  const bool is_first = in_favour_.size() == 1 && now >= defers_until_;
+  if (is_first && phase_ == Phase::glancing) {
+    const std::vector<Voter> more = predecessors(predecessors_asked);
+    if (more.size() > 1) return begin(Phase::asking, more, now);
+  }
+  // In the end any may, but seldom, since each candidate calls everybody.
+  if (is_first || (now > orphan_from_ + time_to_defer && random_() % voters == 0))
+    return begin(Phase::polling, others(), now);
+  rest(now);
+  phase_ends_at_ += random_() % std::min<std::size_t>(voters, 500) * 4ms;
+  return {};
 }
 
 std::vector<Election::Call> Election::take_turn(Clock::time_point now) {
   if (!is_orphan(now) || has_resigned_ || ledger_.voters().empty()) return {};
   const bool is_late = now >= phase_ends_at_;
-  if (phase_ == Phase::idle) {
-    if (!is_late) return {};
-    if (std::vector<Call> calls = begin(Phase::asking, predecessors(), now); !calls.empty())
-      return calls;
-  }
+  if (phase_ == Phase::idle) return is_late ? begin(Phase::glancing, predecessors(1), now) : std::vector<Call>{};
   const bool is_over = is_late || unanswered_ == 0;
-  if (phase_ == Phase::asking && is_over && should_stand(now))
-    return begin(Phase::polling, others(), now);
+  if (phase_ <= Phase::asking) return is_over ? stand_or_defer(now) : std::vector<Call>{};
   if (phase_ == Phase::polling && has_most()) {
     if (newest_.first <= ledger_.position()) return claim(now);
     std::vector<Voter> source = others();
@@ -160,7 +168,7 @@ void Election::take(std::uint64_t round, const std::optional<Answer>& answer,
   newest_ = std::max(newest_, {answer->position, answer->life});
   for (const Record& record : answer->records) ledger_.apply(record);
   term_ = std::max(term_, ledger_.position().term);
-  if (phase_ == Phase::asking ||
+  if (phase_ <= Phase::asking ||
       (phase_ == Phase::claiming ? answer->has_voted : answer->is_orphan))
     in_favour_.insert(answer->life);
 }

@@ -24,8 +24,9 @@ struct Question {
   std::uint64_t claim = 0;  ///< The term for which it wants a vote, or 0.
   Position position{};
   bool wants_records = false;
+  std::uint64_t candidate = 0;  ///< Its life, if it asks everybody.
 
-  static auto fields(auto& m) { return std::tie(m.office, m.claim, m.position, m.wants_records); }
+  static auto fields(auto& m) { return std::tie(m.office, m.claim, m.position, m.wants_records, m.candidate); }
 };
 
 struct Answer {
@@ -45,8 +46,8 @@ struct Answer {
 /// An agent's part in choosing the next supervisor. It makes no calls and reads no clock.
 /// tests/model/takeover.pml checks its rules.
 ///
-/// An agent is an *orphan* once it hears no supervisor that half follow. It asks those that come
-/// just before it, and leaves the matter to any that answers. Otherwise it asks everybody, and only
+/// An agent is an *orphan* once it hears no supervisor that half follow. It asks the one that comes
+/// just before it, and then a few more, and leaves the matter to any that answers. Otherwise it asks everybody, and only
 /// if most are orphans too does it fetch the newest ledger and claim a term.
 class Election {
  public:
@@ -85,15 +86,15 @@ class Election {
   std::vector<Call> proclaim(const Office& office, Clock::time_point now);
 
  private:
-  enum class Phase : std::uint8_t { idle, asking, polling, fetching, claiming };
+  enum class Phase : std::uint8_t { idle, glancing, asking, polling, fetching, claiming };
 
   [[nodiscard]] std::vector<Voter> others() const;
-  [[nodiscard]] std::vector<Voter> predecessors() const;
+  [[nodiscard]] std::vector<Voter> predecessors(std::size_t most) const;
   [[nodiscard]] std::vector<Call> calls_to(const std::vector<Voter>& voters) const;
   std::vector<Call> begin(Phase phase, const std::vector<Voter>& voters, Clock::time_point now);
   std::vector<Call> claim(Clock::time_point now);
   [[nodiscard]] bool has_most() const;
-  bool should_stand(Clock::time_point now);
+  std::vector<Call> stand_or_defer(Clock::time_point now);
   void await_a_supervisor(Clock::time_point now);
   void rest(Clock::time_point now);
 
@@ -104,6 +105,7 @@ class Election {
   std::uint64_t highest_term_ = 0;  ///< Of which it has heard.
   Office office_;
   Clock::time_point orphan_from_;
+  Clock::time_point defers_until_{};
   bool has_resigned_ = false;
   bool has_won_ = false;
 
