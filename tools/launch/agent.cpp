@@ -29,7 +29,6 @@ using namespace std::chrono_literals;
 using Kind = Message::Kind;
 
 constexpr auto tick = 250ms;
-constexpr auto tick_of_an_orphan = 20ms;
 /// One that leaves a lasting job stays so long for its vote, or for the ledger to do without that.
 constexpr auto time_to_resign = 5s;
 constexpr auto pause_between_searches = 2s;
@@ -99,8 +98,8 @@ class Agent {
 
   int run() {
     while (!is_done()) {
-      const bool is_orphan = succession_ && succession_->is_orphan() && has_voters();
-      rpc_.wait(Clock::now() + (is_orphan ? tick_of_an_orphan : tick), poller_.signal());
+      const Clock::duration nap = succession_ ? succession_->time_to_sleep() : tick;
+      rpc_.wait(Clock::now() + std::min<Clock::duration>(nap, tick), poller_.signal());
       while (!poller_.take().empty()) continue;
       take_signals(0s);
       // It counts only time in which it runs, so that a pause of its whole host ends nothing.

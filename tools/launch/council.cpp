@@ -60,9 +60,24 @@ void Council::close() {
   news_.notify_all();
 }
 
-void Council::send(Place place, const Position& after) {
-  for (const Record& record : ledger_.records_after(after))
-    agents_.send(place, {.kind = Kind::record, .text = wire::pack(record)});
+/// A large job's ledger is large too, so it must not be on its way to all agents at once.
+void Council::send_more() {
+  constexpr std::size_t most_bytes_on_their_way = 16 << 20;
+  // Until there are voters, nobody could do anything with it.
+  while (!behind_.empty() && bytes_on_their_way_ < most_bytes_on_their_way && !ledger_.voters().empty()) {
+    const Place place = behind_.extract(behind_.begin()).value();
+    Follower& follower = followers_.at(place);
+    if (!agents_.has_arrived(place) || follower.awaited > 0) continue;
+    const auto [messages, is_new] = messages_after_.try_emplace(follower.position);
+    for (const Record& record : is_new ? ledger_.records_after(follower.position) : std::vector<Record>{})
+      messages->second.push_back({.kind = Kind::record, .text = wire::pack(record)});
+    for (const Message& message : messages->second) {
+      agents_.send(place, message);
+      ++follower.awaited;
+      follower.bytes += message.text.size();
+    }
+    bytes_on_their_way_ += follower.bytes;
+  }
 }
 
 /// With no record, it waits for the last one.
@@ -73,10 +88,9 @@ void Council::enter(const Record& record, std::unique_lock<std::mutex>& lock) {
   require_open();
   if (record.at > ledger_.position()) {
     ledger_.apply(record);
-    const Message message{.kind = Kind::record, .text = wire::pack(record)};
-    for (const auto& [place, follower] : followers_) {
-      if (agents_.has_arrived(place)) agents_.send(place, message);
-    }
+    messages_after_.clear();
+    for (const auto& [place, follower] : followers_) behind_.insert(behind_.end(), place);
+    send_more();
   }
   const auto has_it = [this](Place place, const Voter& voter) {
     return vote_of(
@@ -139,7 +153,8 @@ bool Council::save(Notebook notebook, const Scribe& scribe) {
 
 void Council::on_arrival(Place place, const Hello& hello) {
   followers_[place] = {hello.life, hello.position};
-  send(place, hello.position);
+  behind_.insert(place);
+  send_more();
   news_.notify_all();
 }
 
@@ -148,12 +163,18 @@ void Council::on_message(Place place, const Message& message) {
   Follower& follower = followers_[place];
   follower.has_resigned |= message.kind == Kind::resigned;
   follower.position = wire::unpack<Position>(message.text).value_or(follower.position);
-  // It has had records from a peer meanwhile, so that these did not follow on.
-  if (message.number != 0) send(place, follower.position);
+  if (message.kind == Kind::recorded && --follower.awaited == 0) {
+    bytes_on_their_way_ -= std::min(bytes_on_their_way_, std::exchange(follower.bytes, 0));
+    behind_.insert(place);
+    send_more();
+  }
   news_.notify_all();
 }
 
 void Council::on_tick(Clock::duration since_last) {
+  // Those that are slow or lost must not hold up the rest for long.
+  bytes_on_their_way_ /= 2;
+  send_more();
   is_followed_ = ledger_.has_half([this](Place place, const Voter& voter) {
     return vote_of(place, voter, agents_.is_heard(place));
   });

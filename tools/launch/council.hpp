@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <set>
 
 #include "launch/agents.hpp"
 #include "launch/ledger.hpp"
@@ -47,9 +48,12 @@ class Council final : public Agents::Observer {
     std::uint64_t life = 0;
     Position position{};
     bool has_resigned = false;
+    // Of the records that are on their way to it.
+    std::size_t awaited = 0;
+    std::size_t bytes = 0;
   };
 
-  void send(Place place, const Position& after);
+  void send_more();
   void enter(const Record& record, std::unique_lock<std::mutex>& lock);
   [[nodiscard]] Voters voters_for(const std::vector<Stake>& stakes) const;
   [[nodiscard]] Vote vote_of(Place place, const Voter& voter, bool agrees) const;
@@ -61,6 +65,9 @@ class Council final : public Agents::Observer {
   std::mutex writing_;  ///< One record is on its way at a time.
   std::condition_variable news_;
   std::map<Place, Follower> followers_;
+  std::set<Place> behind_;  ///< They may lack records.
+  std::map<Position, std::vector<Message>> messages_after_;
+  std::size_t bytes_on_their_way_ = 0;
   Clock::duration unfollowed_for_{};
   std::atomic<bool> is_followed_ = false;
   std::atomic<bool> is_closed_ = false;

@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 constexpr std::size_t predecessors_asked = 8;
 /// One that is slower than this costs only a second candidate.
 constexpr auto time_for_predecessors = 300ms;
-constexpr auto time_for_everybody = 5s;
+constexpr auto time_for_everybody = 15s;
 /// A predecessor that has not won by then may be unable to.
 constexpr auto time_to_defer = 2s;
 
@@ -139,7 +139,10 @@ std::vector<Election::Call> Election::stand_or_defer(Clock::time_point now) {
 std::vector<Election::Call> Election::take_turn(Clock::time_point now) {
   if (!is_orphan(now) || has_resigned_ || ledger_.voters().empty()) return {};
   const bool is_late = now >= phase_ends_at_;
-  if (phase_ == Phase::idle) return is_late ? begin(Phase::glancing, predecessors(1), now) : std::vector<Call>{};
+  if (phase_ == Phase::idle) {
+    if (!is_late) return {};
+    if (auto calls = begin(Phase::glancing, predecessors(1), now); !calls.empty()) return calls;
+  }
   const bool is_over = is_late || unanswered_ == 0;
   if (phase_ <= Phase::asking) return is_over ? stand_or_defer(now) : std::vector<Call>{};
   if (phase_ == Phase::polling && has_most()) {

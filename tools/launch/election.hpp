@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <random>
 #include <set>
@@ -78,6 +79,8 @@ class Election {
   void resign() { has_resigned_ = true; }
 
   Answer answer(const Question& question, Clock::time_point now);
+  /// Unless an answer comes first.
+  [[nodiscard]] Clock::time_point next_turn() const { return std::max(orphan_from_, phase_ends_at_); }
   /// The calls to make now. Each is reported to `take`.
   std::vector<Call> take_turn(Clock::time_point now);
   void take(std::uint64_t round, const std::optional<Answer>& answer, Clock::time_point now);

@@ -99,6 +99,7 @@ void Carrier::write() {
     rest.remove_prefix(count < 0 ? rest.size() : count);
   }
   unsent_.erase(0, unsent_.size() - rest.size());
+  if (unsent_.empty()) unsent_.shrink_to_fit();  // Each of thousands may have had the whole ledger.
 }
 
 std::size_t Carrier::work(const std::function<void(const Message&)>& on_message,

@@ -53,7 +53,7 @@ struct Message {
     unreached,  ///< The command for `start_agent` has ended.
     notice,     ///< The agent has had SIGTERM, and waits for the job to make way.
     leaving,    ///< The agent has been told to end, and starts no more processes.
-    recorded,   ///< The text is its ledger's `Position`. `number` is 1 if that lacks the record.
+    recorded,   ///< The text is its ledger's `Position`.
     copied,     ///< That file now has `number` bytes.
     resigned,   ///< It votes no more.
   };

@@ -14,7 +14,9 @@ namespace {
 using namespace std::chrono_literals;
 using Kind = Message::Kind;
 
-constexpr auto time_to_connect = 900ms;
+/// A candidate makes all its handshakes at once.
+constexpr auto least_time_to_connect = 900ms;
+constexpr auto time_for_a_handshake = 2ms;
 /// It may have the whole ledger.
 constexpr auto time_for_an_answer = 4s;
 
@@ -22,8 +24,13 @@ constexpr auto time_for_an_answer = 4s;
 
 void Inquiries::ask(const std::string& host, std::uint16_t port, const Question& question,
                     Handler handler) {
+  const auto time = least_time_to_connect + std::ssize(open_) * time_for_a_handshake;
   dial(open_.emplace_back(
-      std::make_shared<Inquiry>(Inquiry{host, port, wire::pack(question), std::move(handler)})));
+      std::make_shared<Inquiry>(Inquiry{host, port, wire::pack(question), std::move(handler), time})));
+}
+
+bool Inquiries::awaits_a_name() const {
+  return !std::ranges::all_of(open_, &Inquiry::is_dialled);
 }
 
 void Inquiries::dial(const std::shared_ptr<Inquiry>& inquiry) {
@@ -31,7 +38,7 @@ void Inquiries::dial(const std::shared_ptr<Inquiry>& inquiry) {
   if (listing.is_pending) return;
   inquiry->is_dialled = true;
   for (wire::Endpoint& at : listing.endpoints) at.port = inquiry->port;
-  rpc_.call(listing.endpoints, {{.purpose = wire::Purpose::log}}, time_to_connect,
+  rpc_.call(listing.endpoints, {{.purpose = wire::Purpose::log}}, inquiry->time_to_connect,
             [inquiry, &poller = poller_](bootstrap::Outcome& call) {
               inquiry->has_failed = !call.socket;
               if (!call.socket) return;
@@ -48,7 +55,7 @@ bool Inquiries::has_ended(const std::shared_ptr<Inquiry>& inquiry) {
   if (carrier)
     carrier->work([&](const Message& message) { answer = wire::unpack<Answer>(message.text); });
   if (!answer && !inquiry->has_failed && !(carrier && carrier->is_closed()) &&
-      Clock::now() < inquiry->began_at + time_for_an_answer)
+      Clock::now() < inquiry->began_at + inquiry->time_to_connect + time_for_an_answer)
     return false;
   inquiry->handler(answer);
   return true;
@@ -104,6 +111,12 @@ Succession::Succession(const AgentSetup& setup, std::uint64_t life, bootstrap::R
 
 std::uint16_t Succession::port() const { return bootstrap::local_endpoint(listener_).port; }
 
+Clock::duration Succession::time_to_sleep() const {
+  if (inquiries_.awaits_a_name()) return 2ms;
+  const Clock::duration left = election_.next_turn() - now_;
+  return left > 0s ? left : Clock::duration::max();
+}
+
 void Succession::found(const Pages& pages) {
   if (!setup_.job_dir.empty()) job_folder_.emplace(setup_.job_folder());
   ledger_.apply({.at = {.index = 1}, .pages = pages});
@@ -111,11 +124,8 @@ void Succession::found(const Pages& pages) {
 }
 
 Message Succession::take_record(const Message& message) {
-  const Record record = wire::unpack<Record>(message.text).value_or(Record{});
-  ledger_.apply(record);
-  return {.kind = Kind::recorded,
-          .number = ledger_.position() < record.at ? 1U : 0U,
-          .text = wire::pack(ledger_.position())};
+  ledger_.apply(wire::unpack<Record>(message.text).value_or(Record{}));
+  return {.kind = Kind::recorded, .text = wire::pack(ledger_.position())};
 }
 
 void Succession::make(const std::vector<Election::Call>& calls) {

@@ -25,6 +25,7 @@ class Inquiries {
   void ask(const std::string& host, std::uint16_t port, const Question& question, Handler handler);
   /// Runs the handlers of those that have ended.
   void work();
+  [[nodiscard]] bool awaits_a_name() const;
   [[nodiscard]] bool is_idle() const { return open_.empty(); }
 
  private:
@@ -33,6 +34,7 @@ class Inquiries {
     std::uint16_t port = 0;
     std::string question;
     Handler handler;
+    Clock::duration time_to_connect{};
     bool is_dialled = false;
     bool has_failed = false;
     std::optional<Carrier> carrier{};
@@ -77,7 +79,8 @@ class Succession {
   [[nodiscard]] std::uint64_t term() const { return election_.term(); }
   [[nodiscard]] const Office& office() const { return election_.office(); }
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
-  [[nodiscard]] bool is_orphan() const { return election_.is_orphan(now_); }
+  /// For how long `work` may wait, unless something comes in.
+  [[nodiscard]] Clock::duration time_to_sleep() const;
   [[nodiscard]] std::uint16_t port() const;
   /// Null unless this agent is the parent of one.
   [[nodiscard]] Process* supervisor() { return supervisor_ ? &*supervisor_ : nullptr; }
