@@ -345,6 +345,9 @@ Backing Mandate::backing(Clock::time_point now) const {
         const Pledge* const pledge = pledge_of(ousted.process);
         return pledge != nullptr && pledge->heard_at > lease_ago;
       });
+  // Replacements of several would otherwise wait for a whole lease, which is longer.
+  if (is_launchers_ && sure_since_ >= lease_ago && job_.unwitnessed().size() > 1)
+    backing.changes = 0;
   if (is_launchers_) return backing;
   if (!was_unkept_) backing.changes = is_sure_ ? backed_ : 0;
   for (const wire::Member& holder : job_.holders()) {

@@ -31,6 +31,7 @@ using Kind = Message::Kind;
 constexpr auto tick = 250ms;
 /// One that leaves a lasting job stays so long for its vote, or for the ledger to do without that.
 constexpr auto time_to_resign = 5s;
+constexpr auto time_to_copy_the_status = 5s;
 constexpr auto pause_between_searches = 2s;
 /// TCP makes its first two attempts to connect within this time.
 constexpr auto time_for_a_call = 2s;
@@ -98,7 +99,8 @@ class Agent {
 
   int run() {
     while (!is_done()) {
-      const Clock::duration nap = succession_ ? succession_->time_to_sleep() : tick;
+      Clock::duration nap = succession_ ? succession_->time_to_sleep() : tick;
+      if (copy_.is_busy()) nap = 1ms;
       rpc_.wait(Clock::now() + std::min<Clock::duration>(nap, tick), poller_.signal());
       while (!poller_.take().empty()) continue;
       take_signals(0s);
@@ -114,6 +116,7 @@ class Agent {
       }
       if (succession_ && !status_) attend_to(*succession_, since);
       ranks_.look_after();
+      copy_.work(link_);
       if (notice_ends_at_ && (ranks_.is_empty() || Clock::now() >= *notice_ends_at_))
         leave(SIGTERM);
       errands_.remove_if(std::bind_front(&Agent::has_ended, this));
@@ -138,6 +141,8 @@ class Agent {
   };
 
   [[nodiscard]] bool is_done() const {
+    if (status_ && copy_.is_busy() && Clock::now() < over_at_ + time_to_copy_the_status)
+      return false;
     if (status_) return link_.is_all_confirmed() || !link_.is_open() || silence_ > longest_lull;
     if (leaves_for_ == 0 || !ranks_.is_empty()) return false;
     if (!succession_) return link_.is_all_confirmed() || !is_welcome_;
@@ -202,7 +207,7 @@ class Agent {
     if (exit.signal == 0 && status_ == 0) status_ = exit.code;
     // Until then, the shell that has started this agent does that.
     if (setup_.is_detached() && succession_.value().ledger().has_entries())
-      copy_.write_status(status_.value());
+      write_status(setup_.job_dir, status_.value());
   }
 
   void greet(std::shared_ptr<Carrier> carrier) {
@@ -241,13 +246,14 @@ class Agent {
     is_welcome_in_term_ = true;
     if (std::exchange(is_welcome_, true)) return;
     hello_.launch = setup_.launch = message.number;
-    mark_ = succeed_earlier_agent(setup_);
+    if (!succession_) mark_ = succeed_earlier_agent(setup_);
   }
 
   void obey(const Message& order) {
     if (order.kind == Kind::over) {
       ranks_.end_all();
       status_ = static_cast<int>(order.number);
+      over_at_ = Clock::now();
     } else if (order.kind == Kind::release) {
       if (!is_leaving_) leave(SIGTERM);
     } else if (order.kind == Kind::start_agent) {
@@ -255,9 +261,11 @@ class Agent {
     } else if (order.kind == Kind::record) {
       link_.send(succession_.value().take_record(order));
     } else if (order.kind == Kind::copy) {
-      link_.send(copy_.take(order));
+      copy_.take(order);
     } else {
-      has_had_a_rank_ |= order.kind == Kind::start;
+      // In a lasting job, a supervisor that has been replaced can still give a welcome.
+      if (order.kind == Kind::start && !std::exchange(has_had_a_rank_, true) && succession_)
+        mark_ = succeed_earlier_agent(setup_);
       if (order.kind == Kind::start && order.process > 1 && setup_.is_task)
         take_signals(time_for_slurms_signal);
       ranks_.obey(order);
@@ -421,6 +429,7 @@ class Agent {
   std::optional<int> status_;
 
   // In a lasting job.
+  Clock::time_point over_at_{};
   std::uint64_t office_term_ = 0;
   bool is_welcome_in_term_ = false;
   bool has_had_a_rank_ = false;

@@ -64,12 +64,14 @@ void Council::close() {
 void Council::send_more() {
   constexpr std::size_t most_bytes_on_their_way = 16 << 20;
   // Until there are voters, nobody could do anything with it.
-  while (!behind_.empty() && bytes_on_their_way_ < most_bytes_on_their_way && !ledger_.voters().empty()) {
+  while (!behind_.empty() && bytes_on_their_way_ < most_bytes_on_their_way &&
+         !ledger_.voters().empty()) {
     const Place place = behind_.extract(behind_.begin()).value();
     Follower& follower = followers_.at(place);
     if (!agents_.has_arrived(place) || follower.awaited > 0) continue;
     const auto [messages, is_new] = messages_after_.try_emplace(follower.position);
-    for (const Record& record : is_new ? ledger_.records_after(follower.position) : std::vector<Record>{})
+    for (const Record& record :
+         is_new ? ledger_.records_after(follower.position) : std::vector<Record>{})
       messages->second.push_back({.kind = Kind::record, .text = wire::pack(record)});
     for (const Message& message : messages->second) {
       agents_.send(place, message);

@@ -85,8 +85,7 @@ std::vector<Voter> Election::predecessors(std::size_t most) const {
   });
   auto next = std::ranges::find(order, life_, [](const auto* each) { return each->second.life; });
   std::vector<Voter> nearest;
-  while (next != order.begin() && nearest.size() < most)
-    nearest.push_back((*--next)->second);
+  while (next != order.begin() && nearest.size() < most) nearest.push_back((*--next)->second);
   return nearest;
 }
 

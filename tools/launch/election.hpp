@@ -27,7 +27,9 @@ struct Question {
   bool wants_records = false;
   std::uint64_t candidate = 0;  ///< Its life, if it asks everybody.
 
-  static auto fields(auto& m) { return std::tie(m.office, m.claim, m.position, m.wants_records, m.candidate); }
+  static auto fields(auto& m) {
+    return std::tie(m.office, m.claim, m.position, m.wants_records, m.candidate);
+  }
 };
 
 struct Answer {
@@ -48,8 +50,9 @@ struct Answer {
 /// tests/model/takeover.pml checks its rules.
 ///
 /// An agent is an *orphan* once it hears no supervisor that half follow. It asks the one that comes
-/// just before it, and then a few more, and leaves the matter to any that answers. Otherwise it asks everybody, and only
-/// if most are orphans too does it fetch the newest ledger and claim a term.
+/// just before it, and then a few more, and leaves the matter to any that answers. Otherwise it
+/// asks everybody, and only if most are orphans too does it fetch the newest ledger and claim a
+/// term.
 class Election {
  public:
   struct Call {
@@ -80,7 +83,9 @@ class Election {
 
   Answer answer(const Question& question, Clock::time_point now);
   /// Unless an answer comes first.
-  [[nodiscard]] Clock::time_point next_turn() const { return std::max(orphan_from_, phase_ends_at_); }
+  [[nodiscard]] Clock::time_point next_turn() const {
+    return std::max(orphan_from_, phase_ends_at_);
+  }
   /// The calls to make now. Each is reported to `take`.
   std::vector<Call> take_turn(Clock::time_point now);
   void take(std::uint64_t round, const std::optional<Answer>& answer, Clock::time_point now);

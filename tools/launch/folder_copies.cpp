@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "bootstrap/background.hpp"
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/text.hpp"
 #include "launch/system.hpp"
@@ -20,6 +21,10 @@ using Kind = Message::Kind;
 constexpr std::array stream_names{"output", "errors"};
 /// With the supervisor's own host, which is usually one of them.
 constexpr std::size_t most_deputies = 5;
+/// One whose disk takes longer holds up no rank's output.
+constexpr std::chrono::seconds time_for_a_piece{5};
+constexpr unsigned pulses_between_notes = 10;
+constexpr const char* output_page = "output";
 constexpr std::uint64_t most_bytes_in_a_piece = 1 << 20;
 /// As the size of a deputy's file.
 constexpr std::uint64_t cannot_write = UINT64_MAX;
@@ -74,122 +79,167 @@ void claim_detached_folder(const AgentSetup& setup) {
   folder.write_once(record_file, setup.record);
 }
 
-/// Hosts may share the folder. Each then finds the bytes there already, or writes the same again.
-Message FolderCopy::take(const Message& piece) try {
+void write_status(const std::string& folder, int status) {
+  bootstrap::PrivateFolder(folder).write(status_file, fmt::format("{}\n", status));
+}
+
+struct FolderCopy::Folder {
+  AgentSetup setup;
+  os::Descriptor lock{};
+
+  /// Hosts may share it. Each then finds the bytes there already, or writes the same again.
+  Message write(const Message& piece) try {
+    const fs::path folder = setup.job_dir;
+    if (!lock) {
+      claim_detached_folder(setup);
+      bootstrap::PrivateFolder(folder).write_once(lasting_file, "");
+      lock = os::Descriptor(
+          ::open((folder / running_file).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+      ::flock(lock.get(), LOCK_SH);
+    }
+    if (piece.stream >= stream_names.size()) {
+      write_status(folder, static_cast<int>(piece.number));
+      return {Kind::copied};
+    }
+    const fs::path path = folder / OutputFile{piece.process, piece.stream}.name();
+    const os::Descriptor file(
+        checked(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "copy the output"));
+    const auto size = [&] { return static_cast<std::uint64_t>(::lseek(file.get(), 0, SEEK_END)); };
+    if (size() >= piece.number && size() < piece.number + piece.text.size()) {
+      const auto at = static_cast<off_t>(piece.number);
+      const bool is_written = ::pwrite(file.get(), piece.text.data(), piece.text.size(), at) > 0;
+      checked(is_written ? 0 : -1, "copy the output");
+    }
+    return {Kind::copied, 0, piece.process, piece.stream, size()};
+  } catch (const std::exception&) {
+    lock = {};
+    return {.kind = Kind::copied, .number = cannot_write};
+  }
+};
+
+void FolderCopy::work(Link& link) {
+  if (answer_.valid() && answer_.wait_for(Clock::duration{}) == std::future_status::ready)
+    link.send(answer_.get());
+  if (answer_.valid() || pieces_.empty()) return;
   used_at_ = Clock::now();
-  const fs::path folder = setup_.job_dir;
-  if (!lock_) {
-    claim_detached_folder(setup_);
-    bootstrap::PrivateFolder(folder).write_once(lasting_file, "");
-    lock_ =
-        os::Descriptor(::open((folder / running_file).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-    ::flock(lock_.get(), LOCK_SH);
-  }
-  if (piece.stream >= stream_names.size()) {
-    write_status(static_cast<int>(piece.number));
-    return {Kind::copied};
-  }
-  const fs::path path = folder / OutputFile{piece.process, piece.stream}.name();
-  const os::Descriptor file(
-      checked(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "copy the output"));
-  const auto size = [&] { return static_cast<std::uint64_t>(::lseek(file.get(), 0, SEEK_END)); };
-  if (size() >= piece.number && size() < piece.number + piece.text.size()) {
-    const auto offset = static_cast<off_t>(piece.number);
-    const bool is_written = ::pwrite(file.get(), piece.text.data(), piece.text.size(), offset) > 0;
-    checked(is_written ? 0 : -1, "copy the output");
-  }
-  return {Kind::copied, 0, piece.process, piece.stream, size()};
-} catch (const std::exception&) {
-  lock_ = {};
-  return {.kind = Kind::copied, .number = cannot_write};
+  if (!folder_) folder_ = std::make_shared<Folder>(Folder{setup_});
+  answer_ = bootstrap::in_background(
+      "copy the output", {},
+      [folder = folder_, piece = std::move(pieces_.front())] { return folder->write(piece); });
+  pieces_.pop_front();
 }
 
 void FolderCopy::note_pulse() {
-  if (Clock::now() > used_at_ + 10 * pulse_period) lock_ = {};
-}
-
-void FolderCopy::write_status(int status) const {
-  bootstrap::PrivateFolder(setup_.job_dir).write(status_file, fmt::format("{}\n", status));
+  if (Clock::now() > used_at_ + 10 * pulse_period) folder_.reset();
 }
 
 FolderCopies::FolderCopies(Agents& agents, const Ledger& ledger)
     : agents_(agents),
       ledger_(ledger),
       folder_(agents.setup().job_dir),
+      term_(static_cast<std::uint32_t>(agents.term())),
       sizes_(output_in(folder_)) {
+  Notebook{ledger.pages()}.get(output_page, noted_sizes_);
+  lacks_output_ = !covers(sizes_, noted_sizes_);
+  if (lacks_output_) noted_sizes_.clear();
   agents_.observe(*this);
+  thread_ = std::jthread(std::bind_front(&FolderCopies::run, this));
 }
 
-void FolderCopies::measure() {
-  for (const std::uint32_t stream : {0, 1}) {
-    const OutputFile own{static_cast<std::uint32_t>(agents_.term()), stream};
-    sizes_[own] = size_of(folder_ / own.name());
-  }
+void FolderCopies::remember(Notebook& notebook) const { notebook.put(output_page, noted_sizes_); }
+
+void FolderCopies::wake() {
+  has_work_ = true;
+  woken_.notify_one();
 }
 
 void FolderCopies::after_copying(std::function<void()> then, bool is_final) {
-  measure();
-  choose_deputies();
-  waiters_.push_back({sizes_, std::move(then), is_final});
-  go_on();
+  if (deputies_.empty()) choose_deputies();
+  waiters_.push_back({std::move(then), is_final});
+  wake();
 }
 
 void FolderCopies::send_status(int status) {
   for (const auto& [place, deputy] : deputies_) {
-    if (deputy.has_failed || place == agents_.setup().place) continue;
+    if (deputy.has_failed || deputy.busy_for > time_for_a_piece || !deputy.has_caught_up ||
+        place == agents_.setup().place)
+      continue;
     agents_.send(place, {.kind = Kind::copy,
                          .stream = stream_names.size(),
                          .number = static_cast<std::uint64_t>(status)});
   }
 }
 
+/// One stays when a host that comes before it returns, since that has yet to catch up.
 void FolderCopies::choose_deputies() {
-  std::erase_if(deputies_, [this](const auto& each) { return !agents_.is_heard(each.first); });
   // A job that fails before it has joined leaves no folder.
-  if (deputies_.size() >= most_deputies || !ledger_.has_entries()) return;
+  if (!ledger_.has_entries()) return;
   std::vector<Place> order;
   for (Place place = 0; place < agents_.places(); ++place) {
     if (agents_.is_heard(place)) order.push_back(place);
   }
   std::ranges::sort(order, comes_before);
-  for (const Place place : order) {
-    if (deputies_.size() < most_deputies) deputies_.try_emplace(place);
+  order.resize(std::min(order.size(), most_deputies));
+  for (const Place place : order) deputies_.try_emplace(place);
+}
+
+void FolderCopies::run(const std::stop_token& stop) {
+  for (std::unique_lock lock(agents_.mutex());
+       woken_.wait(lock, stop, [this] { return has_work_; });) {
+    has_work_ = false;
+    measure(lock);
+    std::vector<Place> places;
+    places.reserve(deputies_.size());
+    for (const auto& [place, deputy] : deputies_) places.push_back(place);
+    for (const Place place : places) send_piece(place, lock);
+    for (; !waiters_.empty() && is_served(waiters_.front()); waiters_.pop_front())
+      waiters_.front().then();
   }
 }
 
-void FolderCopies::send_piece(Place place, Deputy& deputy, bool must_send) {
+void FolderCopies::measure(std::unique_lock<std::mutex>& lock) {
+  const std::size_t earlier = waiters_.size();
+  lock.unlock();
+  OutputSizes own{{{term_, 0}, 0}, {{term_, 1}, 0}};
+  for (auto& [file, size] : own) size = size_of(folder_ / file.name());
+  lock.lock();
+  for (const auto& [file, size] : own) sizes_[file] = size;
+  for (std::size_t i = earlier; i > 0 && !waiters_[i - 1].sizes; --i) waiters_[i - 1].sizes = own;
+}
+
+void FolderCopies::send_piece(Place place, std::unique_lock<std::mutex>& lock) {
+  if (!deputies_.contains(place)) return;
+  Deputy& deputy = deputies_.at(place);
   auto next =
       std::ranges::find_if(sizes_, [&](const auto& each) { return !covers(deputy.sizes, {each}); });
+  if (deputy.has_failed || deputy.busy_for) return;
   deputy.has_caught_up |= next == sizes_.end();
-  if (next == sizes_.end() && must_send) next = sizes_.begin();
-  if (next == sizes_.end() || deputy.has_failed || deputy.is_busy) return;
-  const auto& [file, size] = *next;
+  if (next == sizes_.end() && deputy.is_owed_a_word) next = sizes_.begin();
+  if (next == sizes_.end()) return;
+  const auto [file, size] = *next;
   // The first piece is empty, and asks how much it has.
   const std::uint64_t offset =
       deputy.sizes.contains(file) ? std::min(deputy.sizes[file], size) : size;
+  deputy.is_owed_a_word = false;
+  deputy.busy_for.emplace();
+  lock.unlock();
   std::string bytes(std::min(size - offset, most_bytes_in_a_piece), '\0');
   std::ifstream input(folder_ / file.name());
   input.seekg(static_cast<std::streamoff>(offset)).read(bytes.data(), std::ssize(bytes));
-  deputy.has_failed = input.gcount() < std::ssize(bytes);
-  if (deputy.has_failed) return;
-  deputy.is_busy = true;
-  agents_.send(place, {Kind::copy, 0, file.term, file.stream, offset, std::move(bytes)});
+  const bool is_read = input.gcount() == std::ssize(bytes);
+  input.close();
+  lock.lock();
+  if (is_read)
+    agents_.send(place, {Kind::copy, 0, file.term, file.stream, offset, std::move(bytes)});
 }
 
-void FolderCopies::go_on(bool must_send) {
-  for (auto& [place, deputy] : deputies_) send_piece(place, deputy, must_send);
-  const auto is_served = [this](const Waiter& waiter) {
-    return std::ranges::all_of(deputies_, [&](const auto& each) {
-      const Deputy& deputy = each.second;
-      return deputy.has_failed || (!deputy.has_caught_up && !waiter.is_final) ||
-             covers(deputy.sizes, waiter.sizes);
-    });
-  };
-  while (!waiters_.empty() && is_served(waiters_.front())) {
-    const Waiter waiter = std::move(waiters_.front());
-    waiters_.pop_front();
-    waiter.then();
-  }
+bool FolderCopies::is_served(const Waiter& waiter) const {
+  return waiter.sizes && std::ranges::all_of(deputies_, [&](const auto& each) {
+           const Deputy& deputy = each.second;
+           return deputy.has_failed || deputy.busy_for > time_for_a_piece ||
+                  (!deputy.has_caught_up && !waiter.is_final) ||
+                  (deputy.has_caught_up && covers(deputy.sizes, *waiter.sizes));
+         });
 }
 
 void FolderCopies::on_message(Place place, const Message& message) {
@@ -197,16 +247,22 @@ void FolderCopies::on_message(Place place, const Message& message) {
   Deputy& deputy = deputies_.at(place);
   deputy.has_failed |= message.number == cannot_write;
   deputy.sizes[{message.process, message.stream}] = message.number;
-  deputy.is_busy = false;
-  go_on();
+  deputy.busy_for.reset();
+  wake();
 }
 
 void FolderCopies::on_tick(Clock::duration since_last) {
   const bool is_pulse = (since_pulse_ += since_last) >= pulse_period;
   if (is_pulse) since_pulse_ = {};
-  choose_deputies();
-  measure();
-  go_on(is_pulse);
+  if (is_pulse && pulses_++ % pulses_between_notes == 1)
+    after_copying([this, sizes = sizes_] { noted_sizes_ = sizes; });
+  std::erase_if(deputies_, [this](const auto& each) { return !agents_.is_heard(each.first); });
+  if (is_pulse || deputies_.size() < most_deputies) choose_deputies();
+  for (auto& [place, deputy] : deputies_) {
+    deputy.is_owed_a_word |= is_pulse;
+    if (deputy.busy_for) *deputy.busy_for += since_last;
+  }
+  wake();
 }
 
 }  // namespace landfall::launch

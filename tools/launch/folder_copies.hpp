@@ -1,7 +1,9 @@
 #pragma once
 
+#include <condition_variable>
 #include <deque>
 #include <filesystem>
+#include <future>
 
 #include "launch/agents.hpp"
 
@@ -35,29 +37,41 @@ inline constexpr const char* running_file = "running";
 /// It says that the end of `landfall run` on this host need not be that of the job.
 inline constexpr const char* lasting_file = "lasting";
 
+void write_status(const std::string& folder, int status);
+
+// The folder's server may hang, so both parts use it on threads of their own.
+
 /// A deputy's part.
 class FolderCopy {
  public:
   explicit FolderCopy(const AgentSetup& setup) : setup_(setup) {}
 
-  /// Returns the answer.
-  Message take(const Message& piece);
+  void take(const Message& piece) { pieces_.push_back(piece); }
+  /// Sends the answers that are ready.
+  void work(Link& link);
+  [[nodiscard]] bool is_busy() const { return answer_.valid() || !pieces_.empty(); }
   /// For each pulse of the supervisor, which sends its deputies something as often.
   void note_pulse();
-  void write_status(int status) const;
 
  private:
+  struct Folder;
+
   const AgentSetup& setup_;
-  os::Descriptor lock_;
+  std::shared_ptr<Folder> folder_;
+  std::deque<Message> pieces_;
+  std::future<Message> answer_;
   Clock::time_point used_at_{};
 };
 
 /// The supervisor's part. All calls need the mutex of the agents.
 class FolderCopies final : public Agents::Observer {
  public:
-  /// The arguments must outlive this object.
+  /// The arguments must outlive this object, which goes without that mutex.
   FolderCopies(Agents& agents, const Ledger& ledger);
 
+  /// Whether earlier supervisors have printed what this host does not have.
+  [[nodiscard]] bool lacks_output() const { return lacks_output_; }
+  void remember(Notebook& notebook) const;
   /// Calls `then` once the deputies have what has been printed so far. One that is still catching
   /// up is waited for only if that `is_final`.
   void after_copying(std::function<void()> then, bool is_final = false);
@@ -70,29 +84,39 @@ class FolderCopies final : public Agents::Observer {
  private:
   struct Deputy {
     OutputSizes sizes{};
-    bool is_busy = false;  ///< A piece is on its way.
+    std::optional<Clock::duration> busy_for{};  ///< With a piece.
+    bool is_owed_a_word = false;
     bool has_caught_up = false;
     bool has_failed = false;
   };
 
   struct Waiter {
-    OutputSizes sizes;
     std::function<void()> then;
     bool is_final = false;
+    std::optional<OutputSizes> sizes{};
   };
 
-  void measure();
   void choose_deputies();
-  void send_piece(Place place, Deputy& deputy, bool must_send);
-  void go_on(bool must_send = false);
+  void run(const std::stop_token& stop);
+  void measure(std::unique_lock<std::mutex>& lock);
+  void send_piece(Place place, std::unique_lock<std::mutex>& lock);
+  [[nodiscard]] bool is_served(const Waiter& waiter) const;
+  void wake();
 
   Agents& agents_;
   const Ledger& ledger_;
   std::filesystem::path folder_;
+  std::uint32_t term_;
   OutputSizes sizes_;
+  bool lacks_output_ = false;
+  OutputSizes noted_sizes_;  ///< For the ledger, and so a few seconds old.
+  unsigned pulses_ = 0;
   std::map<Place, Deputy> deputies_;
   std::deque<Waiter> waiters_;
   Clock::duration since_pulse_ = pulse_period;
+  bool has_work_ = false;
+  std::condition_variable_any woken_;
+  std::jthread thread_;
 };
 
 }  // namespace landfall::launch

@@ -1,5 +1,6 @@
 #include "launch/lasting_job.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 
@@ -36,6 +37,17 @@ Agents::Plan receive_plan(Carrier& parent, Ledger& ledger) {
   return plan;
 }
 
+void print_into_the_folder(const AgentSetup& setup, std::uint32_t term) {
+  claim_detached_folder(setup);
+  for (const std::uint32_t stream : {0, 1}) {
+    const std::string path = setup.job_dir + '/' + OutputFile{term, stream}.name();
+    const os::Descriptor file(
+        ::open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+    checked(::dup2(file.get(), stream == 0 ? STDOUT_FILENO : STDERR_FILENO),
+            ("open " + path).c_str());
+  }
+}
+
 /// A successor does with any port, since each rank's agent names it.
 std::unique_ptr<LaunchLog> start_keeper(const Options& job, membership::KeeperSettings settings,
                                         const std::shared_ptr<membership::Storage>& storage) try {
@@ -61,6 +73,8 @@ int serve_as_supervisor() {
   Carrier parent{os::Descriptor(STDIN_FILENO)};
   Ledger ledger;
   Agents::Plan plan = receive_plan(parent, ledger);
+  if (plan.setup.is_detached())
+    print_into_the_folder(plan.setup, static_cast<std::uint32_t>(plan.term));
   const Notebook kept{ledger.pages()};
   Charter charter;
   kept.get(charter_page, charter);

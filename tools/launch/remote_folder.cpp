@@ -30,10 +30,18 @@ constexpr const char* agents_name = files_of_remote_job[3];
 constexpr std::chrono::milliseconds mending_period{500};
 constexpr std::chrono::seconds time_for_a_takeover{10};
 
+constexpr auto no_inode = static_cast<ino_t>(-1);
+
 ino_t inode_of(const std::string& path) {
   struct stat status {};
   ::stat(path.c_str(), &status);
   return status.st_ino;
+}
+
+/// Of two texts of the file `launch_name`, whose keepers may differ.
+bool is_of_one_job(const std::string& one, const std::string& other) {
+  const auto id_in = [](const std::string& text) { return text.substr(text.rfind('\n') + 1); };
+  return id_in(one) == id_in(other);
 }
 
 /// The user's id for the job, a port, and then hosts, one to a line.
@@ -78,16 +86,21 @@ void bring_up_to_date(const bootstrap::PrivateFolder& folder) {
     std::optional<Carrier> supervisor = call_supervisor(folder.path());
     if (!supervisor) return;
     supervisor->send({.kind = Message::Kind::file});
-    bool has_all = false;
-    for (int looks = 0; !has_all && !supervisor->is_closed() && looks < 500; ++looks) {
+    std::map<std::string, std::string> files;
+    for (int looks = 0; !files.contains(launch_name) && !supervisor->is_closed() && looks < 500;
+         ++looks) {
       std::this_thread::sleep_for(std::chrono::milliseconds(2));
-      supervisor->work([&](const Message& file) {
-        const auto [name, text] = split_file(file.text);
-        if (!name.empty() && folder.read(name) != text) folder.write(name, text);
-        has_all |= name == launch_name;
-      });
+      supervisor->work([&](const Message& file) { files.insert(split_file(file.text)); });
     }
-    if (has_all) return;
+    if (!files.contains(launch_name)) continue;
+    // A later job may have the same secret, and the same id from its user.
+    if (!is_of_one_job(files.at(launch_name),
+                       folder.read(launch_name).value_or(files.at(launch_name))))
+      return;
+    for (const auto& [name, text] : files) {
+      if (!name.empty() && folder.read(name) != text) folder.write(name, text);
+    }
+    return;
   }
 }
 
@@ -103,7 +116,9 @@ class RemoteFolder::Mender {
  public:
   /// The folder of a lasting job may yet be made by this host's agent.
   Mender(bootstrap::PrivateFolder folder, bool is_lasting)
-      : folder_(std::move(folder)), inode_(inode_of(folder_.path())), is_lasting_(is_lasting) {}
+      : folder_(std::move(folder)),
+        inode_(is_lasting ? no_inode : inode_of(folder_.path())),
+        is_lasting_(is_lasting) {}
 
   std::map<std::string, std::string> files() {
     const std::scoped_lock lock(mutex_);
@@ -120,8 +135,9 @@ class RemoteFolder::Mender {
     is_due |= std::exchange(was_damaged_, false);
     const auto files = this->files();
     // The user may have removed the folder, and started another job there.
-    const bool is_ours = inode_of(folder_.path()) == inode_ ||
-                         folder_.read(launch_name) == files.at(launch_name) ||
+    const std::optional<std::string> launch = folder_.read(launch_name);
+    const bool is_ours = (launch && is_of_one_job(*launch, files.at(launch_name))) ||
+                         inode_of(folder_.path()) == inode_ ||
                          (is_lasting_ && folder_.names().empty());
     if (is_ours) inode_ = inode_of(folder_.path());
     if (!is_ours || folder_.has("token")) return;
@@ -200,6 +216,7 @@ void RemoteFolder::follow(const membership::Roster& roster, std::span<const Host
     listed_[member.rank] = place;
   }
   mender_->keep(hosts_name, as_hosts_file(listed_));
+  if (is_lasting_) return;
   // The folder's server may hang.
   last_write_ = bootstrap::in_background("list the ranks", {},
                                          [folder = folder_, text = as_hosts_file(listed_),

@@ -51,7 +51,12 @@ Council& RemoteRanks::take_over(Ledger ledger) {
   recall({ledger.pages()});
   Council& council =
       council_.emplace(agents_, std::move(ledger), std::bind_front(&RemoteRanks::hand_over, this));
-  if (agents_.setup().is_detached()) copies_.emplace(agents_, council.ledger());
+  if (agents_.setup().is_detached() && copies_.emplace(agents_, council.ledger()).lacks_output()) {
+    say("some of the earlier output was only on hosts that are lost");
+    // Nothing makes a rank's results again once it has succeeded.
+    lacks_results_ |= std::ranges::any_of(
+        ranks_, [](const State& rank) { return rank.ending && rank.ending->exit.ok(); });
+  }
   return council;
 }
 
@@ -65,6 +70,7 @@ void RemoteRanks::hand_over() {
 void RemoteRanks::recall(const Notebook& kept) {
   kept.get("spares", spares_);
   kept.get("resumes", resumes_);
+  kept.get("lacks results", lacks_results_);
   for (std::string line; kept.get(page_of("moves after", moves_.size()), line);) moves_ += line;
   agents_.recall_places(kept);
   hosts_.resize(agents_.places());
@@ -88,6 +94,8 @@ std::vector<Council::Stake> RemoteRanks::remember(Notebook& notebook) const {
   notebook.put("spares", spares_);
   notebook.put("successors", successors_);
   notebook.put("resumes", resumes_);
+  notebook.put("lacks results", lacks_results_);
+  if (copies_) copies_->remember(notebook);
   // A page is sent whole whenever it changes.
   for (std::size_t at = 0, end = 0; at < moves_.size(); at = end) {
     end = moves_.find('\n', at) + 1;
@@ -134,9 +142,10 @@ int RemoteRanks::conclude(int status) {
   if (status == 0 &&
       (council_ || !agents_.starts_agent_in(static_cast<Place>(hosts_.size() - 1)))) {
     for (Printer& printer : printers_) printer.drain();
-    if (std::ferror(stdout) != 0 || std::ferror(stderr) != 0) {
+    if (lacks_results_ || std::ferror(stdout) != 0 || std::ferror(stderr) != 0) {
       printers_[1].say("not all of the output could be written");
       status = EXIT_FAILURE;
+      if (council_) drain_printers();
     }
   }
   if (council_) council_->close();

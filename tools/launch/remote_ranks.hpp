@@ -169,6 +169,7 @@ class RemoteRanks final : public Ranks {
   std::vector<Host> hosts_;
   std::string moves_;
   std::string keeper_;
+  bool lacks_results_ = false;
   std::atomic<bool> is_handing_over_ = false;
   unsigned resumes_ = 0;
   std::map<std::pair<std::uint64_t, std::uint64_t>, Flush> flushes_;  ///< By stage and view.

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <numeric>
 
+#include "bootstrap/background.hpp"
 #include "bootstrap/rpc/interfaces.hpp"
 #include "bootstrap/rpc/listener.hpp"
-#include "launch/folder_copies.hpp"
 #include "launch/input_socket.hpp"
 
 namespace landfall::launch {
@@ -25,13 +25,11 @@ constexpr auto time_for_an_answer = 4s;
 void Inquiries::ask(const std::string& host, std::uint16_t port, const Question& question,
                     Handler handler) {
   const auto time = least_time_to_connect + std::ssize(open_) * time_for_a_handshake;
-  dial(open_.emplace_back(
-      std::make_shared<Inquiry>(Inquiry{host, port, wire::pack(question), std::move(handler), time})));
+  dial(open_.emplace_back(std::make_shared<Inquiry>(
+      Inquiry{host, port, wire::pack(question), std::move(handler), time})));
 }
 
-bool Inquiries::awaits_a_name() const {
-  return !std::ranges::all_of(open_, &Inquiry::is_dialled);
-}
+bool Inquiries::awaits_a_name() const { return !std::ranges::all_of(open_, &Inquiry::is_dialled); }
 
 void Inquiries::dial(const std::shared_ptr<Inquiry>& inquiry) {
   bootstrap::Listing listing = resolver_.look_up(inquiry->host);
@@ -118,7 +116,7 @@ Clock::duration Succession::time_to_sleep() const {
 }
 
 void Succession::found(const Pages& pages) {
-  if (!setup_.job_dir.empty()) job_folder_.emplace(setup_.job_folder());
+  if (!setup_.job_dir.empty()) job_folder_ = std::make_unique<Guardian>(setup_.job_folder());
   ledger_.apply({.at = {.index = 1}, .pages = pages});
   start_supervisor(1);
 }
@@ -160,17 +158,9 @@ void Succession::work(Clock::duration has_run_for) {
 
 void Succession::start_supervisor(std::uint64_t term) {
   InputSocket input = InputSocket::open();
-  ProcessSpec spec{.command = {"/proc/self/exe", "agent", "--link", link_of_supervisor},
-                   .input = input.childs.get(),
-                   .registry = registry_};
-  if (setup_.is_detached()) {
-    claim_detached_folder(setup_);
-    spec.output = std::filesystem::path(setup_.job_dir) /
-                  OutputFile{static_cast<std::uint32_t>(term), 0}.name();
-    spec.errors = std::filesystem::path(setup_.job_dir) /
-                  OutputFile{static_cast<std::uint32_t>(term), 1}.name();
-  }
-  keep_the_job_folder();
+  const ProcessSpec spec{.command = {"/proc/self/exe", "agent", "--link", link_of_supervisor},
+                         .input = input.childs.get(),
+                         .registry = registry_};
   supervisor_.emplace(spec);
   supervisors_term_ = term;
   exit_.reset();
@@ -180,12 +170,20 @@ void Succession::start_supervisor(std::uint64_t term) {
   carrier.send({.kind = Kind::setup, .number = term, .text = setup_.encode()});
 }
 
-/// Hosts may share it, and then the one that has made it removes it when it leaves.
+/// Hosts may share it, and then the one that has made it removes it when it leaves. Its server may
+/// hang.
 void Succession::keep_the_job_folder() try {
-  if (setup_.job_dir.empty() || job_folder_ || now_ < next_look_at_folder_) return;
+  if (next_job_folder_.valid() && next_job_folder_.wait_for(0s) == std::future_status::ready)
+    job_folder_ = next_job_folder_.get();
+  if (setup_.job_dir.empty() || job_folder_ || next_job_folder_.valid() ||
+      now_ < next_look_at_folder_)
+    return;
   next_look_at_folder_ = now_ + pulse_period;
-  const std::string path = setup_.job_folder();
-  if (!std::filesystem::exists(path) || std::filesystem::is_empty(path)) job_folder_.emplace(path);
+  next_job_folder_ =
+      bootstrap::in_background("make the job folder", {}, [path = setup_.job_folder()] {
+        const bool is_free = !std::filesystem::exists(path) || std::filesystem::is_empty(path);
+        return is_free ? std::make_unique<Guardian>(path) : nullptr;
+      });
 } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the job does not need it.
 }
 

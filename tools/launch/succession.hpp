@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <list>
 #include <memory>
 #include <optional>
@@ -104,7 +105,8 @@ class Succession {
   std::list<std::pair<Carrier, Clock::time_point>> callers_;
 
   /// It is this agent's, so that it stays for the user when a supervisor steps down.
-  std::optional<Guardian> job_folder_;
+  std::unique_ptr<Guardian> job_folder_;
+  std::future<std::unique_ptr<Guardian>> next_job_folder_;
   Clock::time_point next_look_at_folder_{};
   std::optional<Process> supervisor_;
   std::uint64_t supervisors_term_ = 0;
