@@ -12,6 +12,8 @@ namespace landfall::bootstrap {
 /// The launcher sets it to a file, and adds a line for each move: the rank, a space, and a line of
 /// a hosts file.
 inline constexpr const char* moves_variable = "LANDFALL_MOVES";
+/// What a launcher's list gives as the host of a rank that has never had one.
+inline constexpr const char* vacant_host = "vacant.invalid";
 
 struct Move {
   Rank rank = 0;

@@ -42,9 +42,13 @@ RollCall::RollCall(const Job& job, const wire::Member& self, bool are_the_ousted
   }
   // A lease takes over half of the ranks, and so some of these, which all have to answer.
   Rank known_holders = 0;
-  for (Rank rank = 0; rank < job.size(); ++rank)
+  Rank counted = 0;
+  for (Rank rank = 0; rank < job.size(); ++rank) {
     known_holders += job.is_held_since(rank, known) ? 1 : 0;
-  counts_from_silence_ = are_the_ousted_silent && 2 * known_holders >= job.size();
+    // One that has been vacant from the start is in nobody's count.
+    counted += job.roster()[rank].is_vacancy() && job.changed_at(rank) == 0 ? 0 : 1;
+  }
+  counts_from_silence_ = are_the_ousted_silent && 2 * known_holders >= counted;
 }
 
 void RollCall::stop_counting_from_silence() {

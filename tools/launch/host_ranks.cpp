@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "bootstrap/directory/private_folder.hpp"

@@ -233,7 +233,11 @@ void Pool::plan_departures(const Scene& scene) {
       const bool is_late = drain->deadline - scene.now < scene.now - drain->began;
       if (step == Step::expected && is_late && (drain->is_forced || room-- > 0)) step = Step::due;
     } else if (item != nullptr) {
-      if (step == Step::expected) step = Step::withdrawn;
+      // A loss since may have left the job too few ranks to do without this one.
+      if (step == Step::expected || (step == Step::due && !drain->is_forced && room < 0)) {
+        step = Step::withdrawn;
+        ++room;
+      }
     } else if (!start_successor(rank, scene)) {
       if (!drain->is_forced && room <= 0) continue;
       --room;
@@ -266,6 +270,11 @@ void Pool::plan_arrivals(const Scene& scene) {
 std::optional<wire::Member> Pool::predecessor_of(Rank rank) const {
   const auto found = state_.successions.find(rank);
   return found == state_.successions.end() ? std::nullopt : std::optional(found->second.before);
+}
+
+void Pool::drop_successors() {
+  for (const auto& [rank, succession] : std::exchange(state_.successions, {}))
+    ranks_.drop_successor(rank);
 }
 
 bool Pool::owes_a_handover(const Job& job) const {

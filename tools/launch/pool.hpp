@@ -40,6 +40,8 @@ class Pool {
   [[nodiscard]] bool owes_a_handover(const membership::Job& job) const;
   /// Makes the successor the rank's process, and names its host. Empty if there is none.
   std::optional<std::string> hand_over(Rank rank);
+  /// For a job that begins a new stage without them.
+  void drop_successors();
   /// Most hosts have been told to end. So the job only saves, and is then to be ended.
   [[nodiscard]] bool is_closing() const { return state_.is_closing; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }

@@ -45,7 +45,9 @@ RemoteRanks::Presence RemoteRanks::presence(Place place) const {
   const Host& host = hosts_[place];
   const bool is_going = host.has_notice || host.is_released || host.is_leaving ||
                         agents_.silence_of(place) >= longest_lull;
-  return is_going ? Presence::going : Presence::heard;
+  if (is_going) return Presence::going;
+  // A new supervisor knows of it only from the last.
+  return agents_.has_arrived(place) ? Presence::heard : Presence::awaited;
 }
 
 RemoteRanks::Presence RemoteRanks::presence_of(Place place) {
@@ -65,7 +67,7 @@ std::vector<std::string> RemoteRanks::hosts_with_notice() {
 bool RemoteRanks::may_take(const Berth& spare) const {
   const Presence now = presence(spare.place);
   return !is_draining(spare.slot.host) && now != Presence::going &&
-         (now == Presence::heard || agents_.starts_agent_in(spare.place));
+         (agents_.is_present(spare.place) || agents_.starts_agent_in(spare.place));
 }
 
 bool RemoteRanks::is_fit(const Berth& spare) {

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <future>
 
+#include "bootstrap/moves.hpp"
 #include "launch/remote_folder.hpp"
 
 namespace landfall::launch {
@@ -34,8 +35,7 @@ RemoteRanks::RemoteRanks(Agents::Plan plan, const std::vector<Berth>& berths,
                                 .on_text = std::bind_front(&RemoteRanks::take_text, this),
                                 .on_request = std::ref(on_request)}) {
   for (const Berth& berth : berths) ranks_.push_back({berth});
-  // Commands need some host for each rank, and learn from the log that it is vacant.
-  const State vacant{.berth = {{berths.front().slot.host}}, .is_killed = true, .has_berth = false};
+  const State vacant{.berth = {{bootstrap::vacant_host}}, .is_killed = true, .has_berth = false};
   ranks_.resize(std::max<std::size_t>(size, berths.size()), vacant);
   name_hosts();
 }

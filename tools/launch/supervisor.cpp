@@ -491,6 +491,7 @@ class Supervisor {
     std::ranges::copy(ended, std::back_inserter(endings_));
     log_->retire(std::vector(live_.begin(), live_.end()), membership::Entry::unknown);
     stopped_for_.clear();
+    if (pool_ != nullptr) pool_->drop_successors();
     ranks_.resume(++resumes_);
     for (const Rank rank : live_) ranks_.restart(rank);
   }

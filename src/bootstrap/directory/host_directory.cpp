@@ -25,7 +25,7 @@ void assign_ports(std::vector<HostSlot>& slots, NumberRange ports) {
     if (slot.port != 0) listed[slot.host].push_back(slot.port);
   }
   for (HostSlot& slot : slots) {
-    if (slot.port != 0 || slot.host.empty()) continue;
+    if (slot.port != 0 || slot.host == vacant_host) continue;
     std::uint32_t& port = next_port.emplace(slot.host, ports.first).first->second;
     while (std::ranges::count(listed[slot.host], port) > 0) ++port;
     if (port > ports.last) {
@@ -51,7 +51,7 @@ class HostDirectory final : public Directory {
     for (const HostSlot& slot : slots_) {
       if (!slot.rack.empty()) racks_.emplace(slot.host, slot.rack);
     }
-    if (role == Role::member || options.size > 1) slots_.resize(options.size);
+    if (role == Role::member || options.size > 1) slots_.resize(options.size, {vacant_host});
     if (options.first_port != 0) ports_ = {options.first_port, options.last_port};
     assign_ports(slots_, ports_);
     follow_moves();
@@ -82,7 +82,7 @@ class HostDirectory final : public Directory {
   Listing look_up(Rank rank) override {
     follow_moves();
     const HostSlot& slot = slots_[rank];
-    if (slot.host.empty()) return {.problem = "it is vacant"};
+    if (slot.host == vacant_host) return {.problem = "it is vacant"};
     Listing listing = resolver_.look_up(slot.host);
     for (wire::Endpoint& endpoint : listing.endpoints) endpoint.port = slot.port;
     listing.if_displaced = listing.endpoints;
