@@ -89,7 +89,9 @@ def fail(command: subprocess.Popen[str], cause: str) -> None:
 
 def agent_of(host: int) -> int:
     lines = {pid: sh(f"tr '\\0' ' ' </proc/{pid}/cmdline || true") for pid in pids(host)}
-    agents = [pid for pid, line in lines.items() if re.match(r"\S*(landfall|exe) (agent|run)", line)]
+    agents = [
+        pid for pid, line in lines.items() if re.match(r"\S*(landfall|exe) (agent|run)", line)
+    ]
     need(agents, f"host {host} has no agent")
     return min(agents)
 
