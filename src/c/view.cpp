@@ -154,7 +154,8 @@ landfall_code landfall_view_commit_with_notice(const landfall_view* view, landfa
                                                const landfall_notice* notice,
                                                landfall_callback callback, void* context) {
   return guarded([&] {
-    const auto leaving = to_span(required(notice, "the notice")->leaving, notice->leaving_count);
+    const landfall_notice& given = *required(notice, "the notice");
+    const auto leaving = to_span(given.leaving, given.leaving_count);
     unwrap(view).commit(commit_of(commit), {.leaving = {leaving.begin(), leaving.end()}},
                         to_callback(callback, context));
   });

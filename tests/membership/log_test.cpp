@@ -130,6 +130,14 @@ TEST(LogFormat, Version3StaysAsItIsAndEarlierOnesReadAsTheSameEntry) {
   }
 }
 
+TEST(LogFormat, OnlyAPlanIsOfVersion4) {
+  const Plan::Deadline deadline(std::chrono::milliseconds(1234));
+  const std::string bytes = encode(Plan::entry_for({process(2, 1)}, Plan::Step::due, deadline));
+  EXPECT_EQ(absl::BytesToHexString(bytes.substr(0, 24)),
+            "4c464c470400090001000000040000000100000000000000");
+  EXPECT_EQ(decode(bytes, "here").at(0).text, "1234");
+}
+
 TEST(LogFormat, RefusesAnyDamageAndNamesAnotherVersion) {
   const std::string sound = encode({Kind::found, founders()});
   for (std::size_t at = 1; at < sound.size(); ++at) {

@@ -1,0 +1,41 @@
+#include "launch/spares.hpp"
+
+#include <gtest/gtest.h>
+
+namespace landfall::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+bool any(const Berth&) { return true; }
+
+TEST(SpareBerths, OfALostHostAreAwayUntilItIsBack) {
+  Spares spares({{{"a"}, 0}, {{"b"}, 1}, {{"a"}, 0}});
+  spares.note_loss("a", {});
+  spares.put({{"a"}, 0});
+  EXPECT_EQ(spares.take(any).value().slot.host, "b");
+  EXPECT_FALSE(spares.take(any));
+  spares.bring_back("a");
+  EXPECT_EQ(spares.ready().size(), 3);
+}
+
+TEST(SpareBerths, PauseLongerForAHostThatFlaps) {
+  Spares spares;
+  Calendar::time_point now{1000h};
+  const auto lose_after = [&](Calendar::duration use) {
+    spares.bring_back("a");
+    const Calendar::time_point lost_at = now + use;
+    now = spares.note_loss("a", lost_at).until;
+    EXPECT_EQ(spares.note_loss("a", lost_at + 1s).until, now);  // Each of its ranks tells of it.
+    return now - lost_at;
+  };
+  EXPECT_EQ(lose_after(1min), 5s);
+  EXPECT_EQ(lose_after(1min), 10s);
+  EXPECT_EQ(lose_after(59min), 20s);
+  for (int loss = 0; loss < 40; ++loss) EXPECT_LE(lose_after(1s), 1h);
+  EXPECT_EQ(lose_after(1s), 1h);
+  EXPECT_EQ(lose_after(1h), 5s);
+}
+
+}  // namespace
+}  // namespace landfall::launch
