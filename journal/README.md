@@ -93,6 +93,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Starting ranks, and leaving nothing behind](launcher.md)
 - [One agent for each host](agents.md)
 - [One agent on each host](one-agent-on-each-host.md)
+- [Takeover among agents](takeover-among-agents.md)
 - [The graph runner](graph-runner.md)
 - [What the tools share, and what stays apart](shared-logic.md)
 - [OpenMP as a plain ready queue](openmp-ready-queue.md)

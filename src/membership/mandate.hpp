@@ -32,7 +32,7 @@ enum class CallResult : std::uint8_t { running, joining, gone_from_its_address }
 class Mandate {
  public:
   enum class Origin : std::uint8_t {
-    launcher,  ///< No other keeper ever serves this job, so every entry is settled at once.
+    launcher,  ///< No other keeper can write to its storage, so every entry is settled at once.
     founding,  ///< The job was founded by a call to this keeper.
     storage,   ///< It has read the job's log, or been given it. That may be an old copy.
   };

@@ -182,7 +182,7 @@ void add_launch_options(CLI::App& command, CLI::Option* hosts, RunArguments& arg
   hosts->excludes(link, cores);
   command
       .add_flag("--detach", arguments.detach,
-                "Return once the job has joined, and leave it to its first host")
+                "Return once the job has joined, and leave it to its hosts")
       ->needs("--job-dir");
   command.add_option(launch::detached_option, arguments.detached_in)->group("");
   for (CLI::Option* option : launch::add_path_options(command, arguments.paths)) {

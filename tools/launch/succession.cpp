@@ -1,7 +1,6 @@
 #include "launch/succession.hpp"
 
 #include <algorithm>
-#include <numeric>
 
 #include "bootstrap/background.hpp"
 #include "bootstrap/rpc/interfaces.hpp"
@@ -63,9 +62,8 @@ void Inquiries::work() { open_.remove_if(std::bind_front(&Inquiries::has_ended, 
 
 std::optional<Answer> find_office(const wire::Secret& key, const std::vector<std::string>& hosts,
                                   std::uint16_t port, unsigned attempt) {
-  std::vector<Place> order(hosts.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::sort(order, comes_before);
+  // Any agent knows, and neither a rack nor the first in line should make up an attempt.
+  constexpr std::size_t large_prime = 1'000'003;
   const Poller poller;
   bootstrap::RpcLoop rpc(key);
   Inquiries inquiries(rpc, poller);
@@ -74,7 +72,8 @@ std::optional<Answer> find_office(const wire::Secret& key, const std::vector<std
     return std::pair(each.office.term, !each.is_orphan);
   };
   for (std::size_t i = 0; i < std::min(hosts_in_an_attempt, hosts.size()); ++i) {
-    const std::string& host = hosts[order[(attempt * hosts_in_an_attempt + i) % hosts.size()]];
+    const std::string& host =
+        hosts[(attempt * hosts_in_an_attempt + i) * large_prime % hosts.size()];
     inquiries.ask(host, port, {}, [&](const std::optional<Answer>& answer) {
       if (answer && answer->office.term > 0 && (!best || merit(*answer) > merit(*best)))
         best = answer;

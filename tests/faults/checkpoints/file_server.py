@@ -1,5 +1,6 @@
 """file_server.py DISK MOUNT: shows DISK at MOUNT, unchanged and uncached, like a file server."""
 
+import errno
 import os
 import sys
 
@@ -49,6 +50,11 @@ class Mirror(Operations):  # type: ignore[misc]
 
     def write(self, path: str, data: bytes, offset: int, file: int) -> int:
         return os.pwrite(file, data, offset)
+
+    def flush(self, path: str, file: int) -> None:
+        """With QUIET_CLOSE, closing a file that has nothing unwritten asks no server, as on NFS."""
+        if "QUIET_CLOSE" in os.environ:
+            raise OSError(errno.ENOSYS, "not needed")
 
     def release(self, path: str, file: int) -> None:
         os.close(file)
