@@ -57,8 +57,11 @@ bool Bundler::begins_a_run(const Peer& peer, const Operation& first) const {
   const auto is_enough = [&] {
     return messages >= rules.fewest_members && bytes >= rules.least_bundle_bytes;
   };
+  // A full connection frees its window a few places at a time, until bundles have relieved it.
+  const std::uint32_t room =
+      is_overflow(peer, first) ? Bundle::most_members : peer.out.express_credit();
   const auto count = [&](const Operation& send) {
-    if (messages == peer.out.express_credit() || !could_join(peer, send, first)) return false;
+    if (messages == room || !could_join(peer, send, first)) return false;
     ++messages;
     bytes += send.size;
     return !is_enough();

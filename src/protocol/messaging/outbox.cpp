@@ -62,6 +62,25 @@ SendQueue& pick_queue(Outflow& out) {
   return pick == 0 ? out.ready.longest_waiting() : out.ready.most_urgent();
 }
 
+/// Whether the peer has read a good many bytes for which it had no receives. It looks only at the
+/// oldest sends, and so at one if the peer keeps up.
+bool holds_early_bytes(const Peer& peer) {
+  constexpr std::uint64_t many_bytes = 512 << 10;
+  int looks = 32;
+  std::uint64_t bytes = 0;
+  for (const Operation& send : peer.out.in_flight) {
+    if (send.sequence >= peer.stream.acknowledged || looks-- == 0) break;
+    if (send.eager && (bytes += send.size) >= many_bytes) return true;
+  }
+  return false;
+}
+
+/// Whether it would only fill its receiver's memory. Pulling it later costs little beside its
+/// bytes, unless it is short, or its priority has it pulled alone.
+bool is_better_kept(const Peer& peer, const Operation& send) {
+  return send.size > 16 << 10 && send.priority == 0 && holds_early_bytes(peer);
+}
+
 bool can_complete(const TagList& sends) {
   return !sends.empty() && sends.front().stage == Stage::decided && !sends.front().is_lent();
 }
@@ -263,8 +282,9 @@ bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& write
     mark_written(peer, send);
     return true;
   }
-  const bool has_room = room_for(peer).allows(send.size) ||
-                        (is_paced(peer, send) && !peer.out.is_overflow(send, context_.wall_time()));
+  const bool has_room =
+      room_for(peer).allows(send.size) || (is_paced(peer, send) && !is_better_kept(peer, send) &&
+                                           !peer.out.is_overflow(send, context_.wall_time()));
   // As a record, it would pass the more urgent ones that have overflowed.
   const bool follows_overflow = peer.out.overflows && peer.out.transfers > 0 && send.size > 0 &&
                                 send.priority < peer.out.usual_priority;

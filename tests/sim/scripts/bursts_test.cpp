@@ -74,6 +74,21 @@ TEST(Bursts, ThatKeepAFlowFullOverflowIntoBundlesWhichAnUrgentRecordPasses) {
   EXPECT_THAT(transfers, Each(Arrived()));
 }
 
+TEST(Bursts, OfLongRecordsThatComeEarlyStayWithTheirSender) {
+  Script script({});
+  constexpr Tag count = 400;
+  constexpr std::uint64_t bytes = 32 << 10;
+  std::vector<const Record*> sends;
+  for (Tag tag = 0; tag < count; ++tag) sends.push_back(&script.send(1, 0, bytes, tag));
+  script.run_for(200ms);
+  EXPECT_LT(script.process(0).process().engine().inbox().budget().peak_bytes(), 3U << 20);
+  std::vector<Transfer> transfers;
+  for (Tag tag = 0; tag < count; ++tag)
+    transfers.push_back({*sends[tag], script.receive(0, 1, bytes, tag)});
+  script.run_for(200ms);
+  EXPECT_THAT(transfers, Each(Arrived()));
+}
+
 TEST(Bursts, ThatOverflowSurviveDamageAndResets) {
   sweep(0ms, 60ms, 30ms, [](Duration until_fault) {
     Script script({.physics = {.bytes_per_second = 20'000'000}});
