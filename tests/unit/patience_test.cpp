@@ -50,6 +50,17 @@ TEST_F(PatienceTest, EndsWithTheFirstPostThatAConfirmationMayHaveHeldUp) {
   EXPECT_EQ(patient_reactions(20, 50us), 0);
 }
 
+TEST_F(PatienceTest, OutlastsAFewSlowReactionsButNotMany) {
+  patient_reactions(100, 50us);
+  patient_reactions(2, 300us);
+  EXPECT_EQ(patient_reactions(32, 50us), 31);
+  for (int round = 0; round < 20; ++round) {
+    patient_reactions(1, 300us);
+    patient_reactions(3, 50us);
+  }
+  EXPECT_EQ(patient_reactions(20, 50us), 0);
+}
+
 /// A patient send's confirmation comes with the peer's next message, just as in a ping-pong.
 TEST_F(PatienceTest, EndsForALockstepSwapThatLooksLikeAPingPong) {
   const auto reply = [&] { patience_.note_arrival(now_); };

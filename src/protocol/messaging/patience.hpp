@@ -62,17 +62,26 @@ class Patience {
     doubts_.store(std::clamp(doubts, is_test ? 1 : 0, most_doubts), relaxed);
   }
 
-  [[nodiscard]] bool only_reacts() const { return reactions_.load(relaxed) == enough_reactions; }
+  [[nodiscard]] bool only_reacts() const { return reactions_.load(relaxed) >= enough_reactions; }
+
+  /// A worker that wakes late makes one reaction in a hundred slow, and that is no wait for a send.
+  void count_reaction(Duration since_arrival, bool was_waiting) {
+    const unsigned before = reactions_.load(relaxed);
+    unsigned after = std::min(before + 1, 2 * enough_reactions);
+    if (since_arrival >= reaction_time) {
+      const bool may_have_waited = was_waiting || since_arrival >= longest_wait;
+      after = may_have_waited ? 0 : before - std::min(before, enough_reactions / 4);
+    }
+    reactions_.store(after, relaxed);
+  }
 
   bool keeps_posting(Time now) {
     const Duration pause = now - posted_at_.load(relaxed);
     if (pause > longest_pause / 8) posted_at_.store(now, relaxed);
     if (pause <= longest_pause) return only_reacts() || now >= patient_from_.load(relaxed);
 
-    const bool reacts = now - arrived_at_.load(relaxed) < reaction_time;
-    reactions_.store(reacts ? std::min(reactions_.load(relaxed) + 1, enough_reactions) : 0,
-                     relaxed);
     const bool was_waiting = now - late_confirm_at_.load(relaxed) < reaction_time;
+    count_reaction(now - arrived_at_.load(relaxed), was_waiting);
     const Duration proof = proof_.load(relaxed);
     proof_.store(std::clamp<Duration>(was_waiting ? 2 * proof : proof / 2, 1ms, 128ms), relaxed);
     patient_from_.store(now + proof_.load(relaxed), relaxed);
@@ -84,7 +93,7 @@ class Patience {
   std::atomic<Time> late_confirm_at_{};
   std::atomic<Time> arrived_at_{};
   std::atomic<Duration> proof_{};
-  std::atomic<unsigned> reactions_{0};  ///< In a row.
+  std::atomic<unsigned> reactions_{0};
   std::atomic<int> doubts_{0};
   std::atomic<unsigned> events_{0};
   std::atomic<Event> latest_{Event::none};
