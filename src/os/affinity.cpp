@@ -62,8 +62,9 @@ landfall_do_nothing:
 namespace {
 
 std::vector<unsigned> cores_in(const Mask& mask) {
+  const std::size_t count = CPU_COUNT_S(sizeof mask, mask.data());
   std::vector<unsigned> cores;
-  for (unsigned core = 0; core < most_cores; ++core) {
+  for (unsigned core = 0; cores.size() < count; ++core) {
     if (CPU_ISSET_S(core, sizeof mask, mask.data())) cores.push_back(core);
   }
   return cores;

@@ -1,22 +1,25 @@
 #include "protocol/peers.hpp"
 
 #include <algorithm>
+#include <memory>
+#include <mutex>
 
 namespace landfall::protocol {
 
 Peers::~Peers() {
-  for (const auto& slot : slots_) delete slot.load();
+  for (Peer& peer : in_use()) std::destroy_at(&peer);
 }
 
 Peer& Peers::make(Rank rank) {
-  auto peer = std::make_unique<Peer>();
+  const std::lock_guard lock(making_);
+  if (Peer* const made = find(rank)) return *made;
+  auto* const peer = ::new (memory_.allocate(sizeof(Peer), alignof(Peer))) Peer;
   peer->member = roster_[rank];
   peer->in.rank = rank;
   peer->state = unused_.state;
   peer->cause = unused_.cause;
-  // Two shards may ask at once.
-  Peer* other = nullptr;
-  return slots_[rank].compare_exchange_strong(other, peer.get()) ? *peer.release() : *other;
+  slots_[rank] = peer;
+  return *peer;
 }
 
 Rank Peers::next_in_use(Rank rank) const {

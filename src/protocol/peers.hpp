@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <iterator>
+#include <memory_resource>
 #include <span>
 #include <vector>
 
@@ -77,6 +78,9 @@ class Peers {
   std::vector<wire::Member> roster_;  ///< As it was at the start.
   std::vector<std::atomic<Peer*>> slots_;
   Peer unused_;
+  BriefMutex making_;  ///< Two shards may ask at once.
+  /// The allocator would make a system call for every few peers, as its heap for this thread grew.
+  std::pmr::monotonic_buffer_resource memory_;
 };
 
 }  // namespace landfall::protocol

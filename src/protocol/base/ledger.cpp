@@ -67,8 +67,9 @@ bool is_dropped(const Hold& hold) { return hold.awaited && hold.awaited->is_drop
 }  // namespace
 
 [[gnu::noinline]] void Ledger::Page::switch_to(ChannelId channel) {
-  if (last_used->operations.empty()) by_channel.erase(*last_used);
-  last_used = &by_channel.find_or_add({.channel = channel});
+  if (!by_channel) by_channel = std::make_unique<Table<OnChannel>>();
+  if (last_used != nullptr && last_used->operations.empty()) by_channel->erase(*last_used);
+  last_used = &by_channel->find_or_add({.channel = channel});
 }
 
 Operation* Ledger::find(std::uint64_t id) const {

@@ -142,7 +142,7 @@ class Ledger {
   /// The open operations of one slice's peers. If there are shards, the last page has all others.
   struct alignas(64) Page {
     OnChannel& use_channel(ChannelId channel) {
-      if (last_used->key.channel != channel) switch_to(channel);
+      if (last_used == nullptr || last_used->key.channel != channel) switch_to(channel);
       return *last_used;
     }
     void switch_to(ChannelId channel);
@@ -150,10 +150,8 @@ class Ledger {
     AgeList pending;
     AgeList::iterator not_taken = pending.end();  ///< For `take_next_posted_by`.
     std::uint64_t open_count = 0;
-    OnChannel* last_used = nullptr;  ///< The only one that may be empty.
-    Table<OnChannel> by_channel;
-
-    Page() { last_used = &by_channel.find_or_add({}); }
+    OnChannel* last_used = nullptr;                ///< The only one that may be empty.
+    std::unique_ptr<Table<OnChannel>> by_channel;  ///< Made on first use.
   };
 
   /// Completions on their way to the ready queue.

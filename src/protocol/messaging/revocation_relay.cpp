@@ -53,6 +53,7 @@ RevocationRelay::Census RevocationRelay::take_census() const {
       census.has_newcomer = census.has_newcomer || !peer.is_suspected();
     } else if (is_in_session_with(peer)) {
       ++(is_silent(peer) ? census.silent : census.in_touch);
+      if (census.in_touch > most_told_singly) break;  // The rest could change no decision.
     } else {
       ++census.lost;
       if (!peer.is_suspected()) ++census.lost_and_running;

@@ -16,8 +16,9 @@
 namespace landfall::protocol {
 
 void Sessions::set_state(Peer& peer, PeerState state) {
-  context_.ledger.note_session(peer.rank(), state == PeerState::live,
-                               peer.is_live() && state == PeerState::lost);
+  if (!closed_)
+    context_.ledger.note_session(peer.rank(), state == PeerState::live,
+                                 peer.is_live() && state == PeerState::lost);
   if (!peer.is_live()) --counts_[static_cast<std::size_t>(peer.state)];
   peer.state = state;
   if (!peer.is_live()) ++counts_[static_cast<std::size_t>(state)];
