@@ -14,6 +14,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [How far one matching thread can go](one-matcher.md)
 - [Mid-sized messages: a share instead of a threshold](mid-sized-messages.md)
 - [Windows of records: bursts, long records and capped flows](windows-of-records.md)
+- [Cheap hops, and the waits that are left](cheap-hops.md)
 - [Refusal instead of credit](refusal-instead-of-credit.md)
 - [Bounded turns, replies and waits in messaging](bounded-turns.md)
 - [Remembering revoked channels](revocations.md)
@@ -82,6 +83,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Checkpoints in memory and in a folder together](memory-and-a-folder.md)
 - [One run saves in a folder](one-run-in-a-folder.md)
 - [Thousands of ranks on one host](thousands-of-ranks.md)
+- [A cheap rank: state on first use](a-cheap-rank.md)
 
 ## Interfaces and tools
 

@@ -40,8 +40,9 @@ still unexplained.
 slowest group. The same graph took from 22 to 45 s on groups of like machines, and a job whose steps wait for their neighbours runs at the
 pace of its slowest part. That supports the old guess. A library can win back little of that gap.
 
-**Against UCX** the lead is 7%, far from half of its loss. The bound is 11.5 s, and it leaves out the network: each step of 150 us waits
-for a hop of over 1 ms. Workers were idle for 70% of the time, and pre-empted for as long as they worked, mostly beside the tunnel, which pays for
+**Against UCX** the lead is 7%, far from half of its loss. The bound is 11.5 s, and it leaves out the network. I took it that each step of 150 us waits
+for a hop of over 1 ms, which was wrong: 2,170 steps took 21 ms each. A hub has twice the others' work, so workers idle 47% of the time even at the bound, and in
+the runner's simulation a hop of 1 ms costs nothing. The 45 s fit a hub that gets 0.9 Gbit/s, or one that pays 70 us a message and 4 ns a byte. Workers were idle for 70% of the time, and pre-empted for as long as they worked, mostly beside the tunnel, which pays for
 each packet. On 8 machines the lead was 15% (36.8 s against 43.1, once each).
 
 **The faults,** with the keeper on a machine of its own:

@@ -14,9 +14,9 @@ names, so search the whole page too.
 - [`inspect` pushes to a ready queue after its node is gone](ci-04-push-after-the-node-is-gone.md)
 - [A test of a stopped relay waited for a `close` of up to 19 minutes](ci-05-close-waits-for-a-killed-relay.md)
 - [A test gave thousands of pending receives one buffer](ci-offers-share-a-buffer.md)
+- [A test of the launcher took another process for its rank](ci-reused-process-id.md)
 - [A test of the copies' memory measured the program's allocator too](ci-third-copy-measured-the-allocator.md)
 - [Two tests failed once each for lack of CPU](ci-two-tests-that-were-short-of-cpu.md)
-- [A test of the launcher took another process for its rank](ci-reused-process-id.md)
 - [The test of the send window raced with its own set-up](new-send-window-test-raced.md)
 - [Simulated programs waited for a rank that had closed](new-simulated-views-wait-for-a-closed-rank.md)
 - [A test of the launcher hung on a busy machine](new-small-pipes-fail-a-launch-test.md)
@@ -26,6 +26,7 @@ names, so search the whole page too.
 - [Nine parsers had no fuzzer](record-R48-unfuzzed-parsers.md)
 - [Two excuses of the history's checker had no planted fault](record-R69-excuses-of-the-history.md)
 - [A test of exhausted memory failed by chance, in three ways](tests-address-space-limit-below-use.md)
+- [A test's cut of 20 s lasted for 47](tests-cut-of-64-hosts-lasts-too-long.md)
 
 ## OpenMP
 
@@ -235,6 +236,7 @@ names, so search the whole page too.
 - [`finish` left another user's checkpoint](public-05-finish-keeps-an-older-checkpoint.md)
 - [A failed save with no callback was heard by nobody](public-06-save-with-no-callback.md)
 - [A save behind an interrupted restore got invalid_argument](queued-save-got-invalid-argument.md)
+- [A rank that was lost while `finish` cleared the folder gave status 0](rank-lost-while-finish-clears-the-folder.md)
 - [The replacement of a rank that had closed was offered no copies](recoveries-01-restarted-leaver-gets-no-copies.md)
 - [`landfall retire` destroyed a checkpoint in memory](retire-takes-the-last-copies.md)
 - [A save after a failed restore deleted the checkpoint](save-after-a-failed-restore.md)
@@ -420,7 +422,6 @@ names, so search the whole page too.
 - [A late keeper gave no first view once most founders were restarted](pledges-03-restart-under-a-late-keeper.md)
 - [A rank that closed and then failed was never left out or replaced](public-08-closed-then-failed.md)
 - [A rank that was lost after the final commit gave status 0](rank-lost-after-the-final-commit.md)
-- [A rank that was lost while `finish` cleared the folder gave status 0](rank-lost-while-finish-clears-the-folder.md)
 - [Ranks went back to an old keeper that woke, and its successor retired them](ranks-went-back-to-a-keeper-that-woke.md)
 - [Commands and spares had no detour to the keeper](record-R31-commands-take-no-detour.md)
 - [`retires_the_fewest` excused the partner of a victim's dead link](record-R65-either-end-of-a-dead-link.md)
@@ -445,6 +446,7 @@ names, so search the whole page too.
 - [A copy of the folder from before a late keeper forked the log](standby-13-late-keepers-early-copy.md)
 - [An abort was forgotten if the keeper was down or unsure](standby-14-abort-is-forgotten.md)
 - [A group in a shrunk view waited for the dead rank](store-04-group-in-shrunk-view.md)
+- [The supervisor waited for a stopped rank, and spent restarts in vain](supervisor-waits-and-spends-in-vain.md)
 - [After a takeover, a vacant rank's replacement was refused (open)](unbacked-replacement-shuts-a-rank-out.md)
 - [Each view kept 3.5 KB](user-05-views-keep-memory.md)
 - [A stopped rank on a healthy host was never restarted](user-06-stopped-rank-not-restarted.md)
@@ -554,6 +556,7 @@ names, so search the whole page too.
 - [`exit(0)` inside a queue's `push` looked like a crash](core-15-exit-inside-a-turn.md)
 - [Ranks that leave without a close make the rest a minority](early-leavers-stop-the-rest.md)
 - [A failed receive without a callback gave status 0](failed-receive-goes-unheard.md)
+- [A closing rank kept the last departures to itself](last-departure-not-passed-on.md)
 - [A peer's status hid that of the rank that had failed](launcher-22-peer-hides-the-status.md)
 - [`close` waited for each member in turn behind a link that drops large packets](ledgers-05-close-waits-for-each-in-turn.md)
 - [Ranks in containers each ran alone, with status 0](leftovers-09-hidden-ranks.md)
@@ -705,6 +708,7 @@ names, so search the whole page too.
 - [One failed tile to self failed every operation with self, and the next message slipped](new-tile-to-self-fails-others.md)
 - [A peer's tiles starved behind a debt for tiles that never moved](new-tiles-starve-behind-a-debt.md)
 - [The tasks of a C callback outlived its completion](openmp-c-callbacks-arguments.md)
+- [Short records sometimes never overflowed a capped flow](overflow-never-began.md)
 - [A readmission could leave an operation waiting for ever](paths-04-readmissions-that-hung.md)
 - [`on_room` spun at the limit on operations](public-11-on-room-spins.md)
 - [A rank could not reach its own host once the first card had gone](record-07-own-host.md)
