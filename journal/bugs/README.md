@@ -326,6 +326,7 @@ names, so search the whole page too.
 - [A program with LANDFALL_SIZE=1 entered its launcher's job](sites-10-lone-tool-enters-the-launch.md)
 - [With a hosts file, no spare started its rank in the next stage](standby-10-stage-misses-spare.md)
 - [Nine faults in the launcher's fixes](statuses-01-faults-in-the-launchers-fixes.md)
+- [The end of a detached job's first agent was taken for the job's status](takeover-02-first-agents-end-taken-for-the-jobs.md)
 - [Under `run --hosts`, a cleaned job folder was never mended](upgrades-09-cleaner-hides-a-job-on-hosts.md)
 - [An outage of 15 to 20 s at the launcher's host ended the job](user-01-short-outage-ends-the-job.md)
 - [Ranks outlived a launcher whose host was lost](user-02-lost-launcher-leaves-ranks.md)
@@ -568,6 +569,7 @@ names, so search the whole page too.
 - [The tomography example exited with 0 unfinished](saves-19-tomography-succeeds-unfinished.md)
 - [A dead connection took the report, with status 0](sites-02-dead-connection-takes-report.md)
 - [A failed `async_receive` left status 0](solvers-07-awaited-receive.md)
+- [A detached job gave 0 with lines of its output missing](takeover-01-full-disk-gives-status-0.md)
 
 ## Links, routes and lost peers
 

@@ -72,6 +72,14 @@ def pids(host: int) -> list[int]:
     return [int(pid) for pid in sh(f"ip netns pids h{host}").split()]
 
 
+def signal_process(host: int, word: str, number: int) -> None:
+    """Signals the host's first process that has that argument, if any."""
+    for pid in sorted(pids(host)):
+        with contextlib.suppress(OSError):
+            if word in Path(f"/proc/{pid}/cmdline").read_text().split("\0"):
+                return os.kill(pid, number)
+
+
 def running_ranks() -> int:
     return int(sh("pgrep -cx -r D,R,S,T wave || true"))
 
@@ -114,6 +122,12 @@ class Job:
         command = ["landfall", "run", "--hosts", "hosts", *options.split(), "--", "env"]
         command += [*(f"{name}={value}" for name, value in values.items()), f"{folder}/wave"]
         with self.log.open("w") as output:
+            self.process = subprocess.Popen(command, stdout=output, stderr=output)
+
+    def attach(self, job_dir: str) -> None:
+        """From now on, the log and the status are those of `landfall attach`."""
+        with self.log.open("w") as output:
+            command = ["landfall", "attach", job_dir]
             self.process = subprocess.Popen(command, stdout=output, stderr=output)
 
     def text(self) -> str:

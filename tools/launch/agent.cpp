@@ -205,9 +205,13 @@ class Agent {
     if (link_.carrier()) link_.carrier()->close();
     const Exit exit = supervisor()->wait();
     if (exit.signal == 0 && status_ == 0) status_ = exit.code;
-    // Until then, the shell that has started this agent does that.
-    if (setup_.is_detached() && succession_.value().ledger().has_entries())
-      write_status(setup_.job_dir, status_.value());
+    if (!setup_.is_detached()) return;
+    // Until the job has joined, the shell that has started the first agent writes the status.
+    if (succession_.value().ledger().has_entries() || setup_.attempt > 0) {
+      write_status(setup_, status_.value());
+    } else {
+      mark_as_lasting(setup_, false);
+    }
   }
 
   void greet(std::shared_ptr<Carrier> carrier) {
@@ -259,7 +263,10 @@ class Agent {
     } else if (order.kind == Kind::start_agent) {
       start_agent(order.rank, order.process);
     } else if (order.kind == Kind::record) {
+      const bool had_voters = has_voters();
       link_.send(succession_.value().take_record(order));
+      if (!had_voters && has_voters() && setup_.is_detached() && setup_.attempt == 0)
+        mark_as_lasting(setup_, true);
     } else if (order.kind == Kind::copy) {
       copy_.take(order);
     } else {

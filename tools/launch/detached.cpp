@@ -40,7 +40,7 @@ constexpr std::size_t most_hosts_at_once = 32;
 
 /// The shell's input holds the lock on the file `running`, so that ends with it or with its host.
 constexpr const char* run_and_note_status = R"sh(trap : HUP INT QUIT TERM USR1 USR2
-"$@" </dev/null; status=$?; rm -f "$0/secret"
+"$@"; status=$?; rm -f "$0/secret"
 [ -e "$0/lasting" ] || { echo $status >"$0/status.new"; mv "$0/status.new" "$0/status"; })sh";
 
 /// Of one that never got under way, so that the user can try again.
@@ -144,10 +144,13 @@ int send_output(const fs::path& folder, std::map<std::string, std::uint64_t> sen
   for (Clock::time_point next_pulse;;) {
     const std::optional<int> status = status_in(folder);
     bool has_more = false;
-    for (const auto& [file, size] : output_in(folder)) {
+    const OutputSizes sizes = output_in(folder);
+    for (const auto& [file, size] : sizes) {
       if (has_more && file.stream == 0) break;  // An earlier supervisor's come first.
+      // A line that one of those could not finish comes again from the next.
+      const bool has_ended = status && file.term == sizes.rbegin()->first.term;
       if (size > sent[file.name()])
-        has_more |= send_more(folder, file, sent[file.name()], status.has_value(), carrier);
+        has_more |= send_more(folder, file, sent[file.name()], has_ended, carrier);
     }
     if (has_more) continue;
     if (status) return *status;

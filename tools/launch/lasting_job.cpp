@@ -37,7 +37,8 @@ Agents::Plan receive_plan(Carrier& parent, Ledger& ledger) {
   return plan;
 }
 
-void print_into_the_folder(const AgentSetup& setup, std::uint32_t term) {
+/// If it cannot, it leaves streams that take nothing, and the supervisor hands over for that.
+void print_into_the_folder(const AgentSetup& setup, std::uint32_t term) try {
   claim_detached_folder(setup);
   for (const std::uint32_t stream : {0, 1}) {
     const std::string path = setup.job_dir + '/' + OutputFile{term, stream}.name();
@@ -46,6 +47,10 @@ void print_into_the_folder(const AgentSetup& setup, std::uint32_t term) {
     checked(::dup2(file.get(), stream == 0 ? STDOUT_FILENO : STDERR_FILENO),
             ("open " + path).c_str());
   }
+} catch (const std::exception&) {
+  const os::Descriptor full(::open("/dev/full", O_WRONLY | O_CLOEXEC));
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO})
+    checked(::dup2(full.get(), stream), "open /dev/full");
 }
 
 /// A successor does with any port, since each rank's agent names it.

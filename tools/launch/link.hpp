@@ -45,6 +45,7 @@ struct Message {
     over,         ///< The job has ended with the status `number`.
     record,       ///< The text is a `Record` of the ledger.
     copy,         ///< Of the `OutputFile` of `process` and `stream`, at the offset `number`.
+                  ///< `rank` says whether to store or fetch it, or names another errand.
 
     // From an agent.
     output,     ///< Of that process and stream. An empty text ends it.
@@ -54,7 +55,7 @@ struct Message {
     notice,     ///< The agent has had SIGTERM, and waits for the job to make way.
     leaving,    ///< The agent has been told to end, and starts no more processes.
     recorded,   ///< The text is its ledger's `Position`.
-    copied,     ///< That file now has `number` bytes.
+    copied,     ///< The answer. A file that was stored now has `number` bytes.
     resigned,   ///< It votes no more.
   };
 

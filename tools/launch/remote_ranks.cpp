@@ -22,6 +22,8 @@ std::uint64_t window_for(Rank size) {
 /// More than pulses and the ends of a few ranks would take.
 constexpr std::uint64_t bytes_of_output = 4096;
 constexpr std::chrono::seconds time_to_leave{2};
+/// After so many hosts that cannot print, they most likely share the disk.
+constexpr std::size_t most_unprintable = 3;
 
 }  // namespace
 
@@ -51,12 +53,14 @@ Council& RemoteRanks::take_over(Ledger ledger) {
   recall({ledger.pages()});
   Council& council =
       council_.emplace(agents_, std::move(ledger), std::bind_front(&RemoteRanks::hand_over, this));
-  if (agents_.setup().is_detached() && copies_.emplace(agents_, council.ledger()).lacks_output()) {
+  if (!agents_.setup().is_detached()) return council;
+  // Nothing makes a rank's results again once it has succeeded.
+  const bool has_results = std::ranges::any_of(
+      ranks_, [](const State& rank) { return rank.ending && rank.ending->exit.ok(); });
+  copies_.emplace(agents_, council.ledger(), [this, has_results] {
     say("some of the earlier output was only on hosts that are lost");
-    // Nothing makes a rank's results again once it has succeeded.
-    lacks_results_ |= std::ranges::any_of(
-        ranks_, [](const State& rank) { return rank.ending && rank.ending->exit.ok(); });
-  }
+    if (has_results) lacks_results_ = true;
+  });
   return council;
 }
 
@@ -70,7 +74,9 @@ void RemoteRanks::hand_over() {
 void RemoteRanks::recall(const Notebook& kept) {
   kept.get("spares", spares_);
   kept.get("resumes", resumes_);
-  kept.get("lacks results", lacks_results_);
+  if (bool lacks = false; kept.get("lacks results", lacks)) lacks_results_ = lacks;
+  kept.get("unprintable", unprintable_);
+  std::erase(unprintable_, agents_.setup().place);
   for (std::string line; kept.get(page_of("moves after", moves_.size()), line);) moves_ += line;
   agents_.recall_places(kept);
   hosts_.resize(agents_.places());
@@ -94,7 +100,8 @@ std::vector<Council::Stake> RemoteRanks::remember(Notebook& notebook) const {
   notebook.put("spares", spares_);
   notebook.put("successors", successors_);
   notebook.put("resumes", resumes_);
-  notebook.put("lacks results", lacks_results_);
+  notebook.put("lacks results", lacks_results_.load());
+  notebook.put("unprintable", unprintable_);
   if (copies_) copies_->remember(notebook);
   // A page is sent whole whenever it changes.
   for (std::size_t at = 0, end = 0; at < moves_.size(); at = end) {
@@ -104,6 +111,13 @@ std::vector<Council::Stake> RemoteRanks::remember(Notebook& notebook) const {
   std::vector<Council::Stake> stakes(hosts_.size());
   for (Place place = 0; place < hosts_.size(); ++place)
     stakes[place].is_going = hosts_[place].is_leaving;
+  // They are the last to take over, but the job rather loses output than ends.
+  bool may_one_print = false;
+  for (Place place = 0; place < hosts_.size() && !may_one_print; ++place) {
+    may_one_print = !stakes[place].is_going && agents_.is_heard(place) &&
+                    std::ranges::count(unprintable_, place) == 0;
+  }
+  for (const Place place : unprintable_) stakes.at(place).is_going |= may_one_print;
   for (Rank rank = 0; rank < size(); ++rank) {
     notebook.put(page_of("rank", rank), ranks_[rank]);
     stakes[ranks_[rank].berth.place].ranks += ranks_[rank].is_killed ? 0 : 1;
@@ -111,8 +125,32 @@ std::vector<Council::Stake> RemoteRanks::remember(Notebook& notebook) const {
   return stakes;
 }
 
+bool RemoteRanks::has_failed_to_print() const {
+  return council_ && (std::ferror(stdout) != 0 || std::ferror(stderr) != 0 ||
+                      (copies_ && copies_->has_failed()));
+}
+
+/// Output that it cannot write stays with the agents, while it tries to hand over. If it cannot,
+/// the output is dropped, but only once the ledger says that the job will fail for that.
 bool RemoteRanks::save(Notebook notebook) {
-  return council_.value().save(std::move(notebook), std::bind_front(&RemoteRanks::remember, this));
+  const auto enter = [&] {
+    return council_.value().save(notebook, std::bind_front(&RemoteRanks::remember, this));
+  };
+  std::unique_lock lock(agents_.mutex());
+  const bool has_failed = !drops_output_ && has_failed_to_print();
+  lock.unlock();
+  if (!has_failed) return enter();
+  unprintable_.push_back(agents_.setup().place);
+  const Clock::time_point end = Clock::now() + longest_lull;  // For an heir to come.
+  while (unprintable_.size() <= most_unprintable && enter() && Clock::now() < end)
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  unprintable_.pop_back();
+  lacks_results_ = true;
+  const bool goes_on = enter();
+  lock.lock();
+  drops_output_ = true;
+  for (auto& then : std::exchange(unconfirmed_, {})) after_copying(std::move(then));
+  return goes_on;
 }
 
 void RemoteRanks::name_keeper(const std::string& address) {
@@ -122,6 +160,7 @@ void RemoteRanks::name_keeper(const std::string& address) {
 }
 
 void RemoteRanks::after_copying(std::function<void()> then) {
+  if (!drops_output_ && has_failed_to_print()) return unconfirmed_.push_back(std::move(then));
   copies_ ? copies_->after_copying(std::move(then)) : then();
 }
 

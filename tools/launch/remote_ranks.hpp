@@ -153,6 +153,7 @@ class RemoteRanks final : public Ranks {
   void take_end(Place place, const Message& message);
   /// With the mutex, once no one host's loss can take what has been printed.
   void after_copying(std::function<void()> then);
+  [[nodiscard]] bool has_failed_to_print() const;
   void drain_printers();
   void hand_over();
   void print(Place place, const Message& output);
@@ -169,7 +170,11 @@ class RemoteRanks final : public Ranks {
   std::vector<Host> hosts_;
   std::string moves_;
   std::string keeper_;
-  bool lacks_results_ = false;
+  std::atomic<bool> lacks_results_ = false;
+  /// Where supervisors could not print, and have handed over for that.
+  std::vector<Place> unprintable_;
+  bool drops_output_ = false;
+  std::vector<std::function<void()>> unconfirmed_;  ///< Since printing has failed.
   std::atomic<bool> is_handing_over_ = false;
   unsigned resumes_ = 0;
   std::map<std::pair<std::uint64_t, std::uint64_t>, Flush> flushes_;  ///< By stage and view.
