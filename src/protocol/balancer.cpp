@@ -17,6 +17,8 @@ constexpr double splits_above = 0.5;
 constexpr double merges_below = 0.35;
 /// While the node has the shards, they all wait.
 constexpr double most_for_the_node = 0.25;
+/// With this much work done, a merge would slow the engine whatever the node's part.
+constexpr double beyond_one_thread = 1.25;
 /// In a row. A thread that loses its core to a mover spoils one span, and a merge then costs a rest
 /// of up to seconds.
 constexpr unsigned spans_before_a_merge = 4;
@@ -72,7 +74,8 @@ bool Balancer::review(Time now) {
         std::ranges::max(loads_) < std::reduce(loads_.begin(), loads_.end()) * 4 / 5;
     shards_.set_wanted(is_spread && now >= not_before_ &&
                        all > (shards_.is_split() ? merges_below : splits_above));
-    spans_held_up_ = shards_.is_split() && node > most_for_the_node ? spans_held_up_ + 1 : 0;
+    const bool is_held_up = shards_.is_split() && node > most_for_the_node && all < beyond_one_thread;
+    spans_held_up_ = is_held_up ? spans_held_up_ + 1 : 0;
     if (spans_held_up_ >= spans_before_a_merge) note_merge(now);
   }
   if (!shards_.are_wanted()) return false;

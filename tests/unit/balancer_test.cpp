@@ -50,10 +50,15 @@ TEST_F(Balancing, SeldomSplitsAnEngineThatHasToBeMergedEachTime) {
   EXPECT_LE(splits, 10);
 }
 
-TEST_F(Balancing, MergesForTheNodesOwnWorkOnlyIfThatLasts) {
+TEST_F(Balancing, MergesForTheNodesOwnWorkOnlyIfThatLastsAndOneThreadWouldDo) {
   pass(1.0, {1000, 1000});
   for (int i = 0; i < 10; ++i) {
     if (i % 2 == 0) balancer_.note_turn(60ms);
+    pass(0.4, {1000, 1000});
+    ASSERT_TRUE(shards_.is_split()) << i;
+  }
+  for (int i = 0; i < 10; ++i) {
+    balancer_.note_turn(60ms);
     pass(1.5, {1000, 1000});
     ASSERT_TRUE(shards_.is_split()) << i;
   }
