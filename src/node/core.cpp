@@ -74,8 +74,8 @@ unsigned progress_threads_for(const Options& options, bool is_packed) {
   getrlimit(RLIMIT_NOFILE, &descriptors);
   // A fourth mover needs a core to run on, and descriptors that no socket needs more.
   const bool has_room = cores >= 8 && options.reserved_cores < 2 && descriptors.rlim_cur >= 1024;
-  // Each carries about 20 Gbit/s, and hosts with more cores have faster links.
-  return has_room ? std::clamp<unsigned>(cores / 6, 5, 16) : std::clamp<unsigned>(cores, 2, 4);
+  // Beside a busy worker each carries under 10 Gbit/s, and hosts with more cores have faster links.
+  return has_room ? std::clamp<unsigned>(1 + cores / 3, 5, 16) : std::clamp<unsigned>(cores, 2, 4);
 }
 
 /// They sleep unless the control thread is overloaded. A program that places the progress threads

@@ -225,6 +225,7 @@ class Puller {
   bool trusts_pages_ = true;  ///< No read has met a bad or slow page yet.
   Window window_;
   Rounds rounds_;
+  MoverDealer dealer_{config_.movers, MoverDealer::Way::in};
   std::map<Rank, Source> sources_;
   /// Sources with something to grant and a stream to grant it on.
   SortedSet<Source, &Source::ready_by_urgency> ready_by_urgency_;

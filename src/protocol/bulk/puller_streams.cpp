@@ -164,7 +164,7 @@ void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   // Asking to be woken late is the one way to a large buffer that needs no privilege.
   connection->socket().wake_at(2 * wire::long_chunk_bytes);
   connection->socket().wake_at(1);
-  connection->move_to(least_used_loop(source.streams, config_.movers, peer));
+  connection->move_to(dealer_.choose(source.streams));
   PullStream& stream = streams_[connection->token()];
   stream.link = connection->socket().link.users.get();
   source.share.is_relayed = connection->socket().link.is_relayed;

@@ -142,19 +142,36 @@ Moved move_unlocked(BulkHost& host, Stream& stream, std::size_t chunks,
 /// Whether a socket's error comes from this machine's memory, and says nothing of the path.
 bool is_local_error(int error);
 
-/// The mover with the fewest of `streams`, starting the search at a place that depends on `seed`.
-template <typename Streams>
-LoopIndex least_used_loop(const Streams& streams, unsigned movers, std::size_t seed) {
-  const auto load = [&](LoopIndex loop) {
-    return std::ranges::count(streams, loop,
-                              [](auto* stream) { return stream->connection->loop(); });
-  };
-  LoopIndex best = 1 + seed % movers;
-  for (unsigned i = 1; i < movers; ++i) {
-    const LoopIndex loop = 1 + (seed + i) % movers;
-    if (load(loop) < load(best)) best = loop;
+/// Chooses the mover for each new stream of one direction.
+///
+/// A peer's first stream carries most of its bytes. Those go in turn to half of the movers, and the
+/// other direction has the other half. So a small rank passes from one peer to the next without
+/// waking another thread, and on a large one the busy peers seldom share a mover.
+class MoverDealer {
+ public:
+  enum class Way : std::uint8_t { in, out };
+
+  MoverDealer(unsigned movers, Way way)
+      : movers_(movers), half_(std::max(movers / 2, 1U)), first_(way == Way::in ? 0 : half_) {}
+
+  /// For a peer that has those `streams`. A further one goes where it has the fewest.
+  LoopIndex choose(const auto& streams) {
+    if (streams.empty()) return 1 + (first_ + dealt_++ % half_) % movers_;
+    const auto loop_of = [](const Stream* stream) { return stream->connection->loop(); };
+    const auto load = [&](LoopIndex loop) { return std::ranges::count(streams, loop, loop_of); };
+    LoopIndex best = loop_of(streams.front());
+    for (unsigned i = 0; i < movers_; ++i) {
+      const LoopIndex loop = 1 + (loop_of(streams.front()) + i) % movers_;
+      if (load(loop) < load(best)) best = loop;
+    }
+    return best;
   }
-  return best;
-}
+
+ private:
+  unsigned movers_;
+  unsigned half_;
+  unsigned first_;
+  unsigned dealt_ = 0;
+};
 
 }  // namespace landfall::protocol

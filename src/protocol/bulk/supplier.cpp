@@ -154,7 +154,7 @@ void Supplier::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   shed_streams(1);
   Receiver& receiver = receivers_[peer];
 
-  connection->move_to(least_used_loop(receiver.streams, config_.movers, peer + 1));
+  connection->move_to(dealer_.choose(receiver.streams));
   SupplyStream& stream = streams_[connection->token()];
   stream.connection = std::move(connection);
   stream.peer = peer;

@@ -129,6 +129,7 @@ class Supplier {
   PageChecker pages_;
   Window window_;
   Rounds rounds_;
+  MoverDealer dealer_{config_.movers, MoverDealer::Way::out};
   Table<Exposure> exposed_;  ///< By message id.
   std::map<Rank, Receiver> receivers_;
   std::map<Token, SupplyStream> streams_;

@@ -79,6 +79,7 @@ std::uint64_t Supplier::busy_receivers() const {
 
 Time Supplier::admit_waiting(Time now, LoopIndex caller) {
   window_.expire(now);
+  window_.note_backlog(host_.has_backlog(now));
   window_.note_waiting(busy_receivers());
   while (!waiting_.empty()) {
     SupplyStream& most_urgent = *waiting_by_urgency_.begin();
