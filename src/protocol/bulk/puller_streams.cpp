@@ -247,8 +247,9 @@ std::uint64_t Puller::bytes_worth_waking_for(const PullStream& stream) const {
     return bytes - end_bytes;
   if (source.by_age.empty() || source.share.rivals > 0) return bytes;
   const std::uint64_t most = window_.chunk_bytes(source.share);
+  std::uint64_t payload_bytes = stream.chunks.front().unmoved_payload_bytes();
   for (auto next = std::next(stream.chunks.begin());
-       next != stream.chunks.end() && bytes + next->bytes_to_move() <= most; ++next) {
+       next != stream.chunks.end() && (payload_bytes += next->size) <= most; ++next) {
     bytes += next->bytes_to_move();
   }
   return bytes;

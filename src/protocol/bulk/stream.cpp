@@ -45,7 +45,7 @@ bool is_local_error(int error) { return error == EFAULT || error == ENOMEM || er
 ChunkRun::ChunkRun(std::deque<Chunk>& chunks, std::size_t first, std::size_t last) {
   std::uint64_t bytes = 0;
   for (std::size_t i = first; i < last && chunks_.size() < 16; ++i) {
-    bytes += chunks[i].bytes_to_move();
+    bytes += chunks[i].unmoved_payload_bytes();
     if (bytes > wire::max_chunk_bytes && !chunks_.empty()) break;
     chunks_.push_back(&chunks[i]);
   }

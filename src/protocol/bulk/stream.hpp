@@ -63,6 +63,7 @@ struct Chunk {
   [[nodiscard]] std::uint64_t moved_payload_bytes() const {
     return moved_bytes - std::min<std::uint64_t>(moved_bytes, sizeof header);
   }
+  [[nodiscard]] std::uint64_t unmoved_payload_bytes() const { return size - moved_payload_bytes(); }
   /// Counts up to `bytes` more as moved, and returns how many.
   std::uint64_t advance(std::uint64_t bytes) {
     bytes = std::min(bytes, bytes_to_move());
