@@ -74,7 +74,8 @@ bool Balancer::review(Time now) {
         std::ranges::max(loads_) < std::reduce(loads_.begin(), loads_.end()) * 4 / 5;
     shards_.set_wanted(is_spread && now >= not_before_ &&
                        all > (shards_.is_split() ? merges_below : splits_above));
-    const bool is_held_up = shards_.is_split() && node > most_for_the_node && all < beyond_one_thread;
+    const bool is_held_up =
+        shards_.is_split() && node > most_for_the_node && all < beyond_one_thread;
     spans_held_up_ = is_held_up ? spans_held_up_ + 1 : 0;
     if (spans_held_up_ >= spans_before_a_merge) note_merge(now);
   }

@@ -34,24 +34,66 @@ struct StallingHost final : EngineHost {
   std::function<void()> in_copy;
 };
 
-// It is the thread sanitizer that sees the copy read what the stand-in writes. So the two threads
-// take turns by a relaxed atomic, which orders nothing, as a page fault orders nothing.
-TEST(Pusher, SharesNoStateOfAPeerWithAStandInThatInterruptsItsCopy) {
-  StallingHost host;
+std::vector<wire::Member> two_ranks() {
   std::vector<wire::Member> roster(2);
   roster[1].rank = 1;
-  SharedState shared(roster.size());
-  Engine engine({}, host, shared, roster);
-  const PerShard<AwakeClock> clock(engine.shards(), host.clock(), engine.config().longest_turn());
-  Copies copies(host, shared.copy_watch, engine.shards());
-  SessionBridge sessions(engine.links(), engine.sessions());
+  return roster;
+}
+
+struct Pushing : testing::Test {
+  StallingHost host;
+  SharedState shared{2};
+  Engine engine{{}, host, shared, two_ranks()};
+  const PerShard<AwakeClock> clock{engine.shards(), host.clock(), engine.config().longest_turn()};
+  Copies copies{host, shared.copy_watch, engine.shards()};
+  SessionBridge sessions{engine.links(), engine.sessions()};
   const Context context{
       {engine.config(), host, engine.shards(), clock, engine.peers(), engine.ledger(), engine},
       shared.presence,
       copies,
       sessions};
-  Pusher pusher(context);
+  Pusher pusher{context};
+};
 
+TEST_F(Pushing, CutsAHeadShortForAMoreUrgentTileWhichLeadsUntilItEnds) {
+  std::vector<std::byte> block(wire::max_eager_bytes * 4);
+  std::array<Operation, 2> sends;
+  auto& [routine, urgent] = sends;
+  for (Operation& send : sends) {
+    send.pieces = {block};
+    send.size = block.size();
+  }
+  urgent.priority = 1;
+  Peer& peer = engine.peer(1);
+  peer.out.push.is_invited = true;
+  host.in_copy = [] {};
+  const auto write_a_frame = [&] {
+    std::vector<std::byte> space(wire::max_eager_frames_bytes);
+    wire::FrameWriter writer(space);
+    pusher.write(peer, writer);
+  };
+
+  const Time now = clock->wall();
+  pusher.note_posted(routine, now);
+  pusher.begin(peer, routine, 0, now);
+  write_a_frame();
+  EXPECT_EQ(peer.out.push.send, &routine);
+  pusher.note_posted(urgent, now);
+  write_a_frame();
+  EXPECT_EQ(peer.out.push.send, nullptr);
+  EXPECT_EQ(peer.out.push.written, pusher.frame_bytes());
+
+  EXPECT_FALSE(pusher.is_behind_the_lead(urgent, now));
+  EXPECT_FALSE(pusher.is_behind_the_lead(routine, now + 1s));
+  pusher.note_ended(routine);
+  EXPECT_TRUE(pusher.is_behind_the_lead(routine, now));
+  pusher.note_ended(urgent);
+  EXPECT_FALSE(pusher.is_behind_the_lead(routine, now));
+}
+
+// It is the thread sanitizer that sees the copy read what the stand-in writes. So the two threads
+// take turns by a relaxed atomic, which orders nothing, as a page fault orders nothing.
+TEST_F(Pushing, SharesNoStateOfAPeerWithAStandInThatInterruptsItsCopy) {
   std::vector<std::byte> block(wire::max_eager_bytes * 2);
   std::array<Operation, 2> sends;
   for (Operation& send : sends) {

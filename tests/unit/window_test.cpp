@@ -214,6 +214,28 @@ TEST(Window, LetsAnUrgentTilePassLongChunks) {
   }
 }
 
+/// The mean time that blocks from rank 1 to rank 0 take beyond the link's, among the star's tiles.
+double delay_of_urgent_blocks(BulkStar& star, std::uint64_t bytes) {
+  constexpr int blocks = 20;
+  star.start(1, 0, 8 * mib);
+  star.run_for(100ms);
+  double sum = 0;
+  for (int i = 0; i < blocks; ++i) {
+    const Time began = star.now();
+    const auto& block = star.start(1, 0, bytes, 1);
+    star.run_for(12ms + i * 37us);
+    sum += seconds(block.arrived_at - began) - seconds_on_link(star, bytes);
+  }
+  return sum / blocks;
+}
+
+TEST(Window, GivesAnUrgentBlockItsSendersLinkThoughTheMoverWakesSlowly) {
+  BulkStar star(3, {.wake_up_time = 60us});
+  star.start(1, 2, endless, -1);
+  EXPECT_LT(delay_of_urgent_blocks(star, 4 * mib), 0.8e-3);
+  EXPECT_GT(star.use_by(1), 0.95);
+}
+
 TEST(Window, KeepsPrioritiesOnASlowLinkThatStartsWithABurst) {
   Hub hub(Way::in, 4, {.link_rate = 16e6}, 0ms);
   EXPECT_GT(hub.measure(7s), 0.95);

@@ -107,10 +107,12 @@ class Supplier {
   void requeue(SupplyStream& stream);
   void requeue_and_wake(SupplyStream& stream, LoopIndex caller);
   [[nodiscard]] Duration long_queue_time() const;
+  [[nodiscard]] bool has_long_queue(Time now) const;
   SupplyStream* choose_waiting(bool is_alone);
   Time admit_waiting(Time now, LoopIndex caller);
   void find_delivered_chunks(Time now);
   [[nodiscard]] bool overtakes_all(const SupplyStream& stream) const;
+  [[nodiscard]] bool passes_another_receiver(const SupplyStream& stream) const;
   [[nodiscard]] std::uint32_t rivals_of(const SupplyStream& stream) const;
   /// Whether no other receiver's grant waits for the window.
   [[nodiscard]] bool waits_only(Rank peer) const;

@@ -47,6 +47,10 @@ void Supplier::find_delivered_chunks(Time now) {
 /// In a shorter burst, the most urgent receiver may not have asked yet.
 Duration Supplier::long_queue_time() const { return 8 * window_.window_time(); }
 
+bool Supplier::has_long_queue(Time now) const {
+  return queued_at_ - queued_since_ >= long_queue_time() && now - queued_at_ <= long_queue_time();
+}
+
 /// It passes over only receivers that have chunks in flight, however many others wait.
 Supplier::SupplyStream* Supplier::choose_waiting(bool is_alone) {
   const auto may_have_more = [&](const SupplyStream& stream) {
@@ -110,6 +114,13 @@ bool Supplier::overtakes_all(const SupplyStream& stream) const {
     any = true;
   }
   return any;
+}
+
+bool Supplier::passes_another_receiver(const SupplyStream& stream) const {
+  const auto is_passed = [&](const SupplyStream& other) {
+    return other.peer != stream.peer && stream.urgency.outranks(other.urgency);
+  };
+  return std::ranges::any_of(active_, is_passed) || std::ranges::any_of(waiting_, is_passed);
 }
 
 /// The receivers that compete with this stream's.
@@ -179,7 +190,10 @@ Time Supplier::resume_yielders(Time now, LoopIndex caller) {
 
 void Supplier::note_written(SupplyStream& stream, std::uint64_t bytes, Time now) {
   stream.served_at = now;
-  link_busy_until_ = std::clamp(link_busy_until_, now, now + longest_pause) +
+  // A deep socket goes on sending. With a long queue it is more likely held up by its receiver.
+  const bool is_sending = stream.held_limit_bytes == 0 && !has_long_queue(now);
+  const Duration held = is_sending ? window_.window_time() : Duration{};
+  link_busy_until_ = std::clamp(link_busy_until_, now, now + longest_pause + held) +
                      std::chrono::duration_cast<Duration>(window_.time_for(bytes) / busy_part);
 }
 
@@ -204,10 +218,11 @@ void Supplier::tune(SupplyStream& stream, Time now) {
   if (!stream.is_on_short_path()) return;
   const bool is_first = std::ranges::none_of(
       active_, [&](const SupplyStream& other) { return other.goes_before(stream); });
-  // A shallow socket runs dry whenever its mover is late, and all who queue for the link pay.
-  const bool is_queue_long =
-      queued_at_ - queued_since_ >= long_queue_time() && now - queued_at_ <= long_queue_time();
-  if (stream.holding != wire::Holding::shallow || (is_first && is_queue_long)) {
+  // A shallow socket runs dry whenever its mover is late. Then all who queue for the link pay, or
+  // routine chunks take it from the urgent ones.
+  const bool is_queue_long = has_long_queue(now);
+  if (stream.holding != wire::Holding::shallow ||
+      (is_first && (is_queue_long || passes_another_receiver(stream)))) {
     if (std::exchange(stream.held_limit_bytes, 0) != 0) socket.lift_held_limit();
     return;
   }

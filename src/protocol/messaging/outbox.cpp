@@ -153,7 +153,8 @@ bool Outbox::lay_out_block(const Operation& send, std::uint32_t bytes,
 
 bool Outbox::lay_out_express(const Operation& send, wire::FrameWriter& writer) const {
   if (send.size <= context_.config.eager_bytes) return lay_out_eager(send, writer);
-  return pusher_.has_room_for(send) && lay_out_block(send, pusher_.frame_bytes(), writer);
+  return pusher_.has_room_for(send) && !pusher_.is_behind_the_lead(send, send.posted_at) &&
+         lay_out_block(send, pusher_.frame_bytes(), writer);
 }
 
 void Outbox::expose(Peer& peer, Operation& send) {
@@ -177,6 +178,7 @@ SendQueue& Outbox::enqueue(Operation& send) {
 }
 
 void Outbox::post(Operation& send) {
+  pusher_.note_posted(send, context_.wall_time());
   SendQueue& queue = enqueue(send);
   if (const wire::Frame* const confirm = send.is_urgent ? usher_.note_send(send) : nullptr)
     return take_confirm(context_.peer(send.peer()), send, *confirm);
@@ -568,6 +570,7 @@ void Outbox::give_back_buffers(Peer& peer) {
 }
 
 void Outbox::withdraw_buffer(Operation& send) {
+  pusher_.note_ended(send);
   if (send.awaits_buffer) return;
   if (send.in_copy) context_.host.withdraw_copy(send);
   if (send.bundle != nullptr) bundler_.note_decided(send);

@@ -14,11 +14,24 @@ constexpr Duration most_head_time = 30ms;
 /// Heads that are too slow then delay records for only a small part of the time.
 constexpr int rest_per_overrun = 64;
 constexpr Duration longest_rest = 10s;
+/// A tile that takes longer may have no receive.
+constexpr Duration longest_lead = 20ms;
 
 }  // namespace
 
 std::uint32_t Pusher::charge_for(std::uint32_t size) const {
   return std::max(size, most_head_bytes() / most_on_their_way);
+}
+
+void Pusher::note_posted(const Operation& send, Time now) {
+  if (send.size <= context_.config.eager_bytes || is_behind_the_lead(send, now)) return;
+  leading_priority_ = send.priority;
+  leads_until_ = now + longest_lead;
+}
+
+void Pusher::note_ended(const Operation& send) {
+  if (send.size > context_.config.eager_bytes && send.priority >= leading_priority_)
+    leads_until_ = Time{};
 }
 
 bool Pusher::has_room_for(const Operation& send) const {
@@ -32,7 +45,7 @@ std::uint32_t Pusher::longest_head(const Peer& peer) const {
 
 bool Pusher::may_push(const Peer& peer, const Operation& send) const {
   return send.size > context_.config.eager_bytes && send.size <= longest_head(peer) &&
-         has_room_for(send);
+         has_room_for(send) && !is_behind_the_lead(send, context_.wall_time());
 }
 
 bool Pusher::lay_out(const Operation& send, std::uint32_t offset, std::uint32_t end,
@@ -74,7 +87,8 @@ void Pusher::write(Peer& peer, wire::FrameWriter& writer) {
   const auto add = [this, &send, &writer, from = push.written, until] {
     return lay_out(send, from, until, writer);
   };
-  const bool goes_on = push.is_invited && overrun(peer) == Duration::zero();
+  const bool goes_on = push.is_invited && overrun(peer) == Duration::zero() &&
+                       !is_behind_the_lead(send, context_.wall_time());
   if (goes_on && context_.copies.try_in_place(send, add)) return note_written(peer, until);
   writer.add({.type = wire::FrameType::push, .id = send.id, .extra = 1});
   push.ends_at = ++peer.stream.sent;

@@ -12,7 +12,7 @@ namespace landfall::protocol {
 /// Such a *head* escapes both windows, and shares the records' connection. So each receiver must
 /// have invited it, it gets one at a time, and only a few are on their way from one node. A head is
 /// the whole block unless it is cut short, as when the invitation ends or it takes too long. The
-/// receiver then pulls the rest.
+/// receiver then pulls the rest. Heads keep no order, so there is none beside a more urgent tile.
 class Pusher {
  public:
   explicit Pusher(const Context& context) : context_(context) {}
@@ -31,6 +31,12 @@ class Pusher {
 
   // Any thread may use these.
 
+  /// For every send. The most urgent tile *leads* until it ends, or for a few milliseconds.
+  void note_posted(const Operation& send, Time now);
+  void note_ended(const Operation& send);
+  [[nodiscard]] bool is_behind_the_lead(const Operation& send, Time now) const {
+    return now < leads_until_.load() && send.priority < leading_priority_.load();
+  }
   /// Whether that send, which is no longer than a head, may be on its way beside the others.
   [[nodiscard]] bool has_room_for(const Operation& send) const;
   /// How much of a head goes in one frame and one write. No more, so that records can pass. With
@@ -54,6 +60,9 @@ class Pusher {
 
   const Context& context_;
   std::atomic<std::uint32_t> charged_bytes_{0};  ///< For the heads that are on their way.
+  // A race between two threads only makes a block take the other way.
+  std::atomic<std::int32_t> leading_priority_{0};
+  std::atomic<Time> leads_until_{};
 };
 
 }  // namespace landfall::protocol

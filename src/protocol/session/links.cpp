@@ -157,6 +157,8 @@ void Links::adopt(Peer& peer, Batch sends) {
 ExpressLane::Entry Links::claim_lane(Operation& send, ExpressLane::Space& space,
                                      ExpressLane::Parcel& parcel) {
   using Entry = ExpressLane::Entry;
+  // Even if it must wait for the engine, this thread's next send may not.
+  messaging_.outbox().pusher().note_posted(send, send.posted_at);
   Peer* const peer = context_.peers.find(send.peer());
   if (peer == nullptr) return Entry::refused;
   ExpressLane& lane = peer->lane;
