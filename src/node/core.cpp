@@ -55,27 +55,30 @@ LogSink shared_copy_of(const LogSink& sink) {
   };
 }
 
-/// As in a test of a large job on one host. By default Linux allows 1,024 threads for each core,
-/// and counts 32 cores at least.
-bool is_host_packed(std::span<const wire::Member> roster, Rank self) {
-  constexpr long most_ranks_for_a_core = 32;
-  const auto is_here = [&](const wire::Member& member) {
+long ranks_on_host_of(Rank self, std::span<const wire::Member> roster) {
+  return std::ranges::count_if(roster, [&](const wire::Member& member) {
     return member.endpoint.address == roster[self].endpoint.address;
-  };
-  return std::ranges::count_if(roster, is_here) >
-         most_ranks_for_a_core * std::max(sysconf(_SC_NPROCESSORS_ONLN), 32L);
+  });
 }
 
-unsigned progress_threads_for(const Options& options, bool is_packed) {
+/// As in a test of a large job on one host. By default Linux allows 1,024 threads for each core,
+/// and counts 32 cores at least.
+bool is_host_packed(long ranks_here) {
+  constexpr long most_ranks_for_a_core = 32;
+  return ranks_here > most_ranks_for_a_core * std::max(sysconf(_SC_NPROCESSORS_ONLN), 32L);
+}
+
+unsigned progress_threads_for(const Options& options, long ranks_here) {
   if (options.progress_threads != 0) return options.progress_threads;
-  if (is_packed && options.reserved_cores == 0) return 2;
+  if (is_host_packed(ranks_here) && options.reserved_cores == 0) return 2;
   const std::size_t cores = os::rank_cores().size();
   rlimit descriptors{};
   getrlimit(RLIMIT_NOFILE, &descriptors);
   // A fourth mover needs a core to run on, and descriptors that no socket needs more.
   const bool has_room = cores >= 8 && options.reserved_cores < 2 && descriptors.rlim_cur >= 1024;
   // Beside a busy worker each carries under 10 Gbit/s, and hosts with more cores have faster links.
-  return has_room ? std::clamp<unsigned>(1 + cores / 3, 5, 16) : std::clamp<unsigned>(cores, 2, 4);
+  const std::size_t wanted = std::cmp_greater(ranks_here, cores) ? 0 : 1 + cores / 3;
+  return has_room ? std::clamp<unsigned>(wanted, 5, 16) : std::clamp<unsigned>(cores, 2, 4);
 }
 
 /// They sleep unless the control thread is overloaded. A program that places the progress threads
@@ -95,16 +98,17 @@ net::Placement placement_for(const Options& options) {
   const std::vector<unsigned> cores = os::rank_cores();
   // The process may have lost some since they were checked.
   if (cores.size() <= options.reserved_cores) return {};
-  return net::reserving(cores, options.reserved_cores, progress_threads_for(options, false) - 1);
+  return net::reserving(cores, options.reserved_cores, progress_threads_for(options, 1) - 1);
 }
 
 /// Throws if there are too few sockets for a job of these members.
 protocol::Config config_for(const Options& options, std::span<const wire::Member> roster,
-                            bool is_packed) {
-  const unsigned threads = progress_threads_for(options, is_packed);
+                            long ranks_here) {
+  const unsigned threads = progress_threads_for(options, ranks_here);
   const unsigned forced_shards = bootstrap::shards_from_environment();
-  const unsigned shards =
-      forced_shards != 0 ? forced_shards : shards_for(options, roster.size(), is_packed);
+  const unsigned shards = forced_shards != 0
+                              ? forced_shards
+                              : shards_for(options, roster.size(), is_host_packed(ranks_here));
   protocol::Config config{.rank = options.rank,
                           .log_level = options.log_level,
                           .log_sink = shared_copy_of(options.log_sink),
@@ -130,8 +134,8 @@ protocol::Config config_for(const Options& options, std::span<const wire::Member
 
 net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership membership,
                                   ViewAgent& views) {
-  const bool is_packed = is_host_packed(membership.roster, membership.rank);
-  protocol::Config config = config_for(options, membership.roster, is_packed);
+  const long ranks_here = ranks_on_host_of(membership.rank, membership.roster);
+  protocol::Config config = config_for(options, membership.roster, ranks_here);
   config.rank = membership.rank;
   config.secret = membership.secret;
   config.on_abort = exit_for_abort;
@@ -154,7 +158,7 @@ net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership 
           .congestion_control = options.congestion_control,
           .detours = std::move(membership.detours),
           .urgent_dscp = options.urgent_dscp,
-          .is_host_packed = is_packed};
+          .is_host_packed = is_host_packed(ranks_here)};
 }
 
 /// The rest of the options may hold the program's own objects, which must not be kept.
@@ -186,7 +190,7 @@ std::string fault_in(const Operation& operation, Rank job_size) {
 std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
   // Checked before joining too, so that the others do not start with a rank that will give up.
   bootstrap::check_options(options);
-  config_for(options, std::vector<wire::Member>(options.size), /*is_packed=*/false);
+  config_for(options, std::vector<wire::Member>(options.size), /*ranks_here=*/1);
   if (options.reserved_cores > 0) queue.confine_workers(options.worker_cores());
   // Otherwise a dial would do it later, and hold up every record meanwhile.
   constexpr std::size_t sockets_per_peer = 10;
