@@ -497,10 +497,11 @@ bool ControlLoop::send_express(Operation& send) {
   using Entry = protocol::ExpressLane::Entry;
   ExpressSlots::Taken slot = express_slots_.take();
   if (!slot) return false;
+  const Rank rank = send.peer();  // After the claim, the send may be gone at any moment.
   const Entry entry = engine_.claim_express_lane(send, *slot->space, slot->parcel);
   if (entry == Entry::passenger) std::ignore = slot.release();
   if (entry != Entry::writer) return entry == Entry::passenger;
-  protocol::Peer& peer = *engine_.peers().find(send.peer());
+  protocol::Peer& peer = *engine_.peers().find(rank);
   abort_on_exception([&] {
     if (!peer.lane.write(slot->parcel)) return;
     slot->recall->peer = &peer;
