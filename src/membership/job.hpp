@@ -142,6 +142,8 @@ class Job {
   [[nodiscard]] std::vector<Plan::Item> notice() const;
   /// Those of it that come, and those that leave and are among these ranks.
   [[nodiscard]] std::vector<wire::Member> changes_allowed_by(const wire::RankSet& leaving) const;
+  /// Whether it has been applied in the newest view.
+  [[nodiscard]] bool is_view_spent() const { return is_view_spent_; }
   /// Whether the plan has been applied to that process, which may have left since.
   [[nodiscard]] bool has_dismissed(std::uint64_t life) const { return dismissed_.contains(life); }
   /// Whether the rank's last process to end was such a one.

@@ -24,7 +24,7 @@ from verdicts import bug, holds, need, note
 SEED = int(os.environ.get("SEED", "1"))
 VIEW = r"view \d+: (\d+) ranks go on with (\d+) tasks"
 PROGRESS = r"(?:saved|go on with) (\d+) tasks"
-SECONDS_OF_A_TASK = 280e-6
+SECONDS_OF_A_TASK = 200e-6
 TASKS_A_SECOND = 1500
 
 

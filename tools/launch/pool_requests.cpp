@@ -224,6 +224,11 @@ std::optional<PoolAnswer> Pool::judge(const Drain& drain, const Scene& scene) {
     const bool is_in_vain = scene.job() == nullptr || scene.roll.live.size() < 2;
     is_closed_ |= state_.is_closing && (is_in_vain || is_late || ranks.empty() ||
                                         std::ranges::any_of(ranks, is_leaving));
+    // For lack of any other place, its ranks may be waiting for the host's next agent.
+    const bool has_gone =
+        std::ranges::none_of(ranks, [&](Rank rank) { return ranks_.is_under_notice(rank); });
+    if (has_gone && !ranks.empty() && !is_closed_)
+      return PoolAnswer{Outcome::failed, "its agent has gone, and its ranks have no other host"};
     if (!ranks.empty() && !is_in_vain && !is_late && !is_closed_) return std::nullopt;
     let_go(drain.hosts.front(), scene);
     if (ranks.empty()) return PoolAnswer{Outcome::done};

@@ -64,6 +64,14 @@ std::vector<std::string> RemoteRanks::hosts_with_notice() {
   return names;
 }
 
+bool RemoteRanks::is_under_notice(Rank rank) {
+  const std::scoped_lock lock(agents_.mutex());
+  const Place place = ranks_[rank].berth.place;
+  // An agent repeats its notice to a new supervisor.
+  return hosts_[place].has_notice || hosts_[place].is_leaving ||
+         (agents_.is_present(place) && !agents_.has_arrived(place));
+}
+
 bool RemoteRanks::may_take(const Berth& spare) const {
   const Presence now = presence(spare.place);
   return !is_draining(spare.slot.host) && now != Presence::going &&

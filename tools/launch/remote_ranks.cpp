@@ -204,7 +204,7 @@ void RemoteRanks::restart(Rank rank) {
   State& state = ranks_.at(rank);
   const Place place = state.berth.place;
   Host& host = hosts_[place];
-  const bool may_reboot = host.is_leaving;
+  const bool may_reboot = host.is_leaving || host.has_notice;
   if (may_reboot && agents_.is_present(place))
     agents_.give_up(place, {no_connection}, "it has been told to end");
   agents_.summon(place, may_reboot);
@@ -236,9 +236,8 @@ std::optional<Ending> RemoteRanks::ending_of(Rank rank) {
   const bool has_more_to_say = !host.running.empty() || (council_ && !host.has_resigned);
   if (host.is_leaving && has_more_to_say && Clock::now() < host.left_at + time_to_leave)
     return std::nullopt;
-  // One with a notice is about to say that it leaves, and no restart must go to it before that.
-  if (host.has_notice && !host.is_leaving && host.running.empty() &&
-      agents_.is_heard(ranks_[rank].berth.place) && Clock::now() < host.left_at + time_to_leave)
+  // So does one with a notice, which says that it leaves once its last rank has.
+  if (host.has_notice && !host.is_leaving && Clock::now() < host.left_at + time_to_leave)
     return std::nullopt;
   return ranks_[rank].ending;
 }

@@ -68,6 +68,8 @@ class RemoteRanks final : public Ranks {
   Presence presence_of(Place place);
   /// Those whose agents have had SIGTERM, and have not been released.
   std::vector<std::string> hosts_with_notice();
+  /// Whether the rank's process is a child of such an agent, or was one.
+  bool is_under_notice(Rank rank);
   /// No process is put on these, unless there is no other way.
   void set_draining(std::set<std::string> hosts) { draining_ = std::move(hosts); }
   [[nodiscard]] bool is_draining(const std::string& host) const { return draining_.contains(host); }

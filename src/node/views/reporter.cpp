@@ -123,6 +123,7 @@ std::optional<wire::ViewReport> ViewAgent::Reporter::take_stock() {
     core_.command(
         [&agent = agent_](Engine& engine) { engine.views().start([&agent] { agent.wake(); }); });
   }
+  if (!requests_.commits.empty() && requests_.commits.front().commit.leaving) expect_departures();
   wire::ViewReport draft = follower_.blank_report();
   draft.uses_views = uses_views_;
   if (!requests_.commits.empty()) draft.commit = requests_.commits.front().commit;
@@ -255,15 +256,19 @@ void ViewAgent::Reporter::follow_log() {
         [status](Engine& engine) { engine.views().abort(static_cast<int>(status)); });
   const membership::Job& job = follower_.job();
   pass_on_notice();
+  if (job.is_view_spent()) expect_departures();
   if (!places_ || changes_ != job.changes()) {
     places_ = std::make_shared<const membership::Roster>(job.places());
     changes_ = job.changes();
     core_.command([places = places_](Engine& engine) { engine.views().follow_log(*places); });
   }
-  core_.command([ended = follower_.ended_view(), round = follower_.word().round](Engine& engine) {
-    engine.views().end_up_to(ended, "the keeper has heard of its end");
-    engine.views().follow_round(round);
-  });
+  const char* const why =
+      job.is_view_spent() ? "the job changes as planned" : "the keeper has heard of its end";
+  core_.command(
+      [ended = follower_.ended_view(), round = follower_.word().round, why](Engine& engine) {
+        engine.views().end_up_to(ended, why);
+        engine.views().follow_round(round);
+      });
   settle_commits();
   if (follower_.must_leave()) return begin_to_leave();
   if (requests_.askers.empty()) return;
@@ -287,6 +292,23 @@ void ViewAgent::Reporter::pass_on_notice() {
   std::ranges::sort(notice.leaving);
   std::ranges::sort(notice.coming);
   agent_.notices.set(job.view().number, std::move(notice));
+}
+
+/// Those that this process is about to let go may be quicker than the keeper's answer.
+void ViewAgent::Reporter::expect_departures() {
+  const membership::Job& job = follower_.job();
+  const wire::RankSet asked =
+      requests_.commits.empty()
+          ? wire::RankSet()
+          : requests_.commits.front().commit.leaving.value_or(wire::RankSet());
+  std::vector<std::uint64_t> lives;
+  for (const wire::Member& member : job.view().places) {
+    if (job.has_dismissed(member.life) ||
+        (asked.contains(member.rank) && job.plan().find(member.rank) != nullptr))
+      lives.push_back(member.life);
+  }
+  core_.command(
+      [lives = std::move(lives)](Engine& engine) { engine.views().expect_departures(lives); });
 }
 
 /// It ends its sessions before the log retires it. So the keeper witnesses the departure, which

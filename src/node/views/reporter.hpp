@@ -30,6 +30,7 @@ class ViewAgent::Reporter {
   membership::Reply call_keeper(const membership::Request& call);
   void follow_log();
   void pass_on_notice();
+  void expect_departures();
   void begin_to_leave();
   void say_that_it_has_left();
   void settle_commits();

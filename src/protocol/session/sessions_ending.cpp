@@ -165,14 +165,15 @@ std::string Sessions::with_shortage(const std::string& why) const {
 
 void Sessions::lose(Peer& peer, const std::string& evidence, bool send_notice) {
   if (peer.state == PeerState::lost || context_.is_self(peer)) return;
-  const std::string why = with_shortage(evidence);
+  const bool is_planned = views_.expects_departure_of(peer);
+  const std::string why = is_planned ? "it has left as planned" : with_shortage(evidence);
   // A replacement still waits for its first session, and would take a higher number for a loss.
   if (peer.state == PeerState::readmitting && peer.session == 1)
     peer.session = peer.session_offered = 0;
   if (peer.is_live() && peer.has_left) {
     end(peer, PeerState::left, make_cause(ErrorCode::peer_left), false);
   } else if (peer.state != PeerState::left) {
-    if (peer.is_live() && !is_closing()) {
+    if (peer.is_live() && !is_closing() && !is_planned) {
       // In a job with views every rank loses it, and those that have talked to it say enough.
       context_.reporter.log(views_.are_used() && !peer.counted ? LogLevel::info : LogLevel::warning,
                             fmt::format("lost rank {} ({}): {}", peer.rank(),

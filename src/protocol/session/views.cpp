@@ -31,6 +31,7 @@ void Views::enter(std::uint64_t number, std::span<const wire::Member> holders) {
   number_ = number;
   is_over_ = false;
   broken_lives_.clear();
+  departing_lives_.clear();
   for (const wire::Member& holder : holders) {
     if (context_.peers.look_at(holder.rank).is_out_of_view != holder.is_vacancy()) {
       context_.peer(holder.rank).is_out_of_view = holder.is_vacancy();

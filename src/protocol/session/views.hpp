@@ -33,6 +33,13 @@ class Views {
   void follow_log(std::span<const wire::Member> holders);
   /// Whether that has ever been called.
   [[nodiscard]] bool has_met_a_keeper() const { return has_met_a_keeper_; }
+  /// The loss of these processes will be no fault.
+  void expect_departures(const std::vector<std::uint64_t>& lives) {
+    departing_lives_ = {lives.begin(), lives.end()};
+  }
+  [[nodiscard]] bool expects_departure_of(const Peer& peer) const {
+    return departing_lives_.contains(peer.member.life);
+  }
   /// The log says that the job is aborted. The neighbours are told before this process exits.
   void abort(int status);
   /// Makes that view the present one. It ends at once if the job has changed since.
@@ -94,6 +101,7 @@ class Views {
   absl::flat_hash_map<Rank, std::uint64_t> lost_lives_;
   /// The processes with which a session has failed since the present view began.
   absl::flat_hash_set<std::uint64_t> broken_lives_;
+  absl::flat_hash_set<std::uint64_t> departing_lives_;
   absl::flat_hash_map<Rank, Newcomer> newcomers_;
 };
 
