@@ -629,6 +629,7 @@ names, so search the whole page too.
 - [A connection that dies in an outage fails late](sites-16-connection-dies-in-outage.md)
 - [`landfall_close` from another language lost sends in silence](status-close-from-another-language-was-silent.md)
 - [A slow page of one block stalled all relays](store-12-slow-page-stalls-relays.md)
+- [A first host that booted before its network founded a second job](takeover-03-first-host-founds-a-second-job.md)
 - [Two short cuts, 1.2 s apart, lose the sender of a tile](two-cuts-a-second-apart-lose-a-tile.md)
 - [A slow rank was lost while its records were crossing](verdict-01-acknowledgements-behind-records.md)
 - [A hiccup lost a slow or distant peer in the middle of its repair](verdict-02-repair-cut-short.md)

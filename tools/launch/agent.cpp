@@ -65,6 +65,9 @@ os::Descriptor succeed_earlier_agent(const AgentSetup& setup) {
   return {};
 }
 
+/// An agent has founded a job, and then finds that the job exists already.
+struct FoundedInVain {};
+
 class Agent {
  public:
   /// `carrier` is null unless it leads to the supervisor.
@@ -346,6 +349,7 @@ class Agent {
   void keep_in_touch() {
     if (silence_ > patience()) give_up("does not answer");
     if (succession_ && std::exchange(must_search_, false)) search_for_the_office(*succession_);
+    if (is_supervisors_parent_ && !has_voters() && !setup_.is_detached()) search_for_an_elder();
     const bool is_heard = link_.is_open() && silence_ < longest_lull;
     if (is_heard || !is_calling_.expired() || Clock::now() < next_call_) return;
     bootstrap::Endpoints endpoints;
@@ -372,6 +376,16 @@ class Agent {
     if (const auto answer =
             find_office(setup_.key(), setup_.names, setup_.agents_port, searches_++))
       succession.learn_of(answer->office);
+    next_search_ = Clock::now() + pause_between_searches;
+  }
+
+  /// A first host that has rebooted may have looked for the job before its network was up.
+  void search_for_an_elder() {
+    if (Clock::now() < std::max(next_search_, began_at_ + pause_between_searches)) return;
+    const std::vector<std::string> others(setup_.names.begin() + 1, setup_.names.end());
+    const auto answer = find_office(setup_.key(), others, setup_.agents_port, searches_++);
+    if (answer && !answer->is_orphan && answer->office.launch != setup_.launch)
+      throw FoundedInVain{};
     next_search_ = Clock::now() + pause_between_searches;
   }
 
@@ -457,9 +471,14 @@ os::Descriptor copy_of(int stream) {
 int serve_as_agent(AgentSetup setup, const std::optional<Notebook>& first_pages) {
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
-  Agent agent(std::move(setup), nullptr);
-  if (first_pages) agent.found(*first_pages);
-  return agent.run();
+  try {
+    Agent agent(setup, nullptr);
+    if (first_pages) agent.found(*first_pages);
+    return agent.run();
+  } catch (const FoundedInVain&) {
+    setup.launch = 0;
+  }
+  return Agent(std::move(setup), nullptr).run();
 }
 
 void serve_launcher() {

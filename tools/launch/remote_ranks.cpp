@@ -137,7 +137,11 @@ bool RemoteRanks::save(Notebook notebook) {
     return council_.value().save(notebook, std::bind_front(&RemoteRanks::remember, this));
   };
   std::unique_lock lock(agents_.mutex());
-  const bool has_failed = !drops_output_ && has_failed_to_print();
+  bool has_failed = !drops_output_ && has_failed_to_print();
+  // There is no heir before the agents have all come, and no rank gets far until then.
+  if (has_failed && council_.value().ledger().voters().empty()) {
+    for (Place place = 0; place < hosts_.size(); ++place) has_failed &= !agents_.is_awaited(place);
+  }
   lock.unlock();
   if (!has_failed) return enter();
   unprintable_.push_back(agents_.setup().place);
