@@ -195,7 +195,9 @@ void ControlLoop::serve() {
       events = poller_.wait(false);
     }
     crowding_.begin_turn();
+    has_just_woken_ = is_idle && !events.empty();
     busy = take_turn(events);
+    has_just_woken_ = false;
     crowding_.end_turn();
     if (!busy && !engine_.shards().is_split())
       gather(engine_.wall_time() - idle_since, events.size());
@@ -385,7 +387,19 @@ void ControlLoop::run_after_end() {
 
 void ControlLoop::deliver(Batch batch) {
   if (ended_) return delivered_after_end_.append(std::move(batch));
+  const bool is_lone = std::exchange(has_just_woken_, false) && batch.size() <= 2;
   hand_out(std::move(batch), queue_);
+  if (is_lone) give_way();
+}
+
+/// On a rank whose workers have tasks, one of those would get the core instead.
+void ControlLoop::give_way() {
+  constexpr double most_cores = 0.6;
+  const protocol::Time now = os::ElapsedClock::now();
+  if (is_pinned_ || !giving_way_.is_wanted(now) || hand_offs_->cores_in_use(now) > most_cores)
+    return;
+  sched_yield();
+  giving_way_.note_absence(now, os::ElapsedClock::now());
 }
 
 void ControlLoop::post(Operation& operation) {

@@ -8,6 +8,7 @@
 #include "memory/pages.hpp"
 #include "net/copiers.hpp"
 #include "net/express_slots.hpp"
+#include "net/giving_way.hpp"
 #include "net/hand_offs.hpp"
 #include "net/health_loop.hpp"
 #include "net/leader_followers.hpp"
@@ -157,6 +158,7 @@ class ControlLoop final : public protocol::EngineHost {
   bool should_hand_off(std::span<const epoll_event> events);
   bool may_hand_off();
   HandOffs::Result take_handed_turn();
+  void give_way();
   void answer_memory_shortage();
   void cover_for_late_workers();
   /// Sets the timer, unless posts have come in and the loop must not block.
@@ -182,6 +184,8 @@ class ControlLoop final : public protocol::EngineHost {
   void run_after_end();
 
   static thread_local const ControlLoop* this_threads_loop_;
+  /// Whether this thread has been woken for its turn, and has pushed nothing since.
+  static inline thread_local bool has_just_woken_ = false;
 
   ReadyQueue& queue_;
   std::function<std::string(const Snapshot&)> status_report_;
@@ -220,6 +224,7 @@ class ControlLoop final : public protocol::EngineHost {
   std::shared_ptr<LeaderFollowers> group_;   ///< Made for the first idle wait.
   LeaderFollowers* shared_turns_ = nullptr;  ///< The same, once a turn has heard of it.
   protocol::Time next_cover_{};
+  GivingWay giving_way_;
   bool is_on_worker_ = false;
   std::atomic<bool> worker_has_returned_{false};  ///< From the copy that displaced it.
 

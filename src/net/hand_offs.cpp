@@ -24,12 +24,16 @@ constexpr protocol::Duration weighing_time = 10ms;
 /// A process that uses less than one core has no threads that could get in each other's way.
 bool HandOffs::are_wanted(protocol::Time now) {
   if (!are_possible_ || now < none_until_.load() || is_queued_) return false;
+  return cores_in_use(now) > 1;
+}
+
+double HandOffs::cores_in_use(protocol::Time now) {
   if (now - weighed_at_ >= weighing_time) {
     const protocol::Duration cpu_time = os::cpu_time_of_process();
-    is_loaded_ = cpu_time - std::exchange(cpu_time_, cpu_time) > now - weighed_at_;
-    weighed_at_ = now;
+    const std::chrono::duration<double> used = cpu_time - std::exchange(cpu_time_, cpu_time);
+    cores_in_use_ = used / (now - std::exchange(weighed_at_, now));
   }
-  return is_loaded_;
+  return cores_in_use_;
 }
 
 bool HandOffs::prepare() {

@@ -41,6 +41,8 @@ class HandOffs : public std::enable_shared_from_this<HandOffs> {
 
   /// Whether a turn is worth offering.
   bool are_wanted(protocol::Time now);
+  /// By the whole process, lately.
+  double cores_in_use(protocol::Time now);
   /// For the control thread. Returns false if the turn is still to be taken, soon after `now` and
   /// by `deadline`. Otherwise a worker has taken it, and there are new events.
   bool offer(ReadyQueue& queue, protocol::Time now, protocol::Time deadline);
@@ -87,7 +89,7 @@ class HandOffs : public std::enable_shared_from_this<HandOffs> {
 
   std::atomic<protocol::Time> none_until_{};
   bool are_possible_ = true;
-  bool is_loaded_ = false;
+  double cores_in_use_ = 0;
   protocol::Time weighed_at_{};
   protocol::Duration cpu_time_{};
 };
