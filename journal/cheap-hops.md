@@ -61,3 +61,14 @@ One run of each model-made probe.
 | A burst of 4,000 records, p99 in three runs: idle ranks; a busy receiver; a busy sender | 9, 18, 18; 19, 20, 23; 14, 18, 25 ms | 7.6: **missed**, and not worked on |
 
 The bursts' medians are 5 to 8 ms. Since idle ranks do no better than busy ones, waits for a core are not the main cause, as [I had thought](windows-of-records.md).
+
+## The queue on a long path
+
+A record on a path of 2 ms had waited 3.5 ms behind tiles. That is the window's headroom for jitter, which stands in the sender's queue whenever the path is steady. At 2 Gbit/s, *busy* and twice each:
+
+| Most headroom | A record's median, ms. Alone it takes 1.2 | Gbit/s |
+|---|---|---|
+| 4 ms, as it is | 4.3, 3.0 | 1.85, 1.87 |
+| 0.5 ms | 2.4, 2.4 | 1.75, 1.81 |
+
+So it buys 3 to 5% of the link, and stays. The other 1.2 ms are the window's half a round trip and its slack.
