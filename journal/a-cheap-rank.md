@@ -19,8 +19,9 @@ one spare `Peer` that bears the rank's member. Watching a peer is a bit in the `
 | With shards made in `join` | 0.69 to 0.76 | 0.87 to 0.94 |
 | Their threads and two of their tables on first use | 0.72, 0.72, 0.73, 1.27 | 0.77, 0.78, 0.81, 0.93 |
 | The ledger's table too, and the slab | 0.68, 0.70, 0.71, 0.75, 0.75 | 0.73, 0.75, 0.76, 0.77, 0.77 |
+| A later commit, with other changes | 0.71, 0.73, 0.75, 0.78 | 0.80, 0.84, 0.84, 0.89 |
 
-That benchmark posts a receive from every other rank, so it makes every `Peer` anyway.
+That benchmark posts a receive from every other rank, so it makes every `Peer` anyway. The 6 to 13% that remain are within the gate's noise, and were not traced.
 
 ## An idle rank in the simulator
 
@@ -49,8 +50,11 @@ The census of revocations ran for each batch of suspicions and was 6% of a faili
 
 ## 4,096 ranks
 
+**Ranks that only [start, pass a barrier and exit](patches/start-without-receives.patch) lost nobody in five runs.** They took 9.4 and 11.2 s, and 2,048 took 3.7. With the wait in `join` they took 8.8 and 9.0, and
+25 as the first job to touch that much of the machine's memory. So the aim of 10 s is just in reach, and was not met every time. The code before this was not run so.
+
 **With a receive from every other rank, the aim of 10 s is still missed, and healthy ranks are lost:** in all three runs without the wait in `join` and all four with it, after 15 to 35 s.
-2,048 took 8.9 and 10.5 s, each as the first large job on its machine. Ten seconds allow a rank 78 ms of CPU time, and the failed runs had used 96 to 190.
+2,048 take 4.5 and 4.7 s, or 4.9 and 5.1 with the wait, and about twice that as the first large job on a machine. Ten seconds allow a rank 78 ms of CPU time, and the failed runs had used 96 to 190.
 
 | Share of a failed run | Where |
 |---|---|

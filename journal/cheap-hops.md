@@ -11,7 +11,7 @@ worker waits for all that follows the push. Microseconds, in hops whose confirma
 |---|---|---|---|---|---|---|
 | 17 to 65 | 5 | 11 | 5 to 8 | 33 to 38 | 11 to 15 | 6 to 9 |
 
-| `record-chain` of 6,000 hops, each switch alone | Four runs, s | Median us to the push; to the callback |
+| `record-chain` of 6,000 hops, each [switch](patches/hop-switches.patch) alone | Four runs, s | Median us to the push; to the callback |
 |---|---|---|
 | b12d0ef8 | 0.72, 0.76, 0.79, 0.86 | 80; 102 |
 | As it was | 0.79, 0.83, 0.87, 0.89 | 81; 110 |
@@ -31,6 +31,25 @@ they keep a bad buffer from killing a program that has reset its handlers.
 
 One slow reaction in a hundred reset the count by which a sender is [patient](prompt-confirmations.md), so 10 to 18% of a chain's hops were confirmed at once for that reason (*busy*). It now costs 8 of 64.
 By itself that took the median to the callback from 90 to 85 us, and the run from 1.14 to 1.06 s, which is within the noise.
+
+## Yielding to the worker
+
+A thread that has yielded waits until the worker sleeps or posts, or else for the kernel's tick, and meanwhile nobody reads. So the control thread yields only after a sleep, for a push of one or two jobs,
+in a process that uses under 0.6 of a core. An absence of over 150 us is followed by a rest of 32 times the excess, and up to 4,096 times if that recurs.
+
+| Seconds: median (range) of 3 to 6 runs | Without | With | UCX, asleep |
+|---|---|---|---|
+| `record-chain`. b12d0ef8 took 1.06 (1.01 to 1.13) | 1.18 (1.04 to 1.22) | **0.98** (0.94 to 1.07) | 0.95 (0.90 to 0.98) |
+| `block-chain-16k` | 0.66 (0.64 to 0.72) | **0.535** (0.51 to 0.57) | 0.52 (0.51 to 0.53) |
+| `70k` | 0.49 (0.49 to 0.51) | 0.47 (0.43 to 0.49) | 0.53 (0.51 to 0.59) |
+| `200k` | 0.52 (0.48 to 0.58) | 0.55 (0.52 to 0.58) | 0.59 (0.57 to 0.63) |
+| `1m` | 0.69 (0.67 to 0.69) | 0.66 (0.65 to 0.68) | 0.66 (0.63 to 0.67) |
+| `open-chain` | 0.62 (0.61 to 0.65) | 0.59 (0.58 to 0.65) | 0.52 (0.50 to 0.65) |
+
+`lsqr-small`, `urgent-record`, `after-pause`, `shallow-port`, `multifrontal-8x4` and `sweep-8x4` had overlapping ranges with and without it, in three runs each.
+
+**So chains are level with UCX or ahead, and not ahead at every size.** A record reaches the push in 72 us in both systems, and its callback in 81 against 80: that is the switch to a second thread, which a plain queue needs.
+Before the yield, twice each, `4m` trailed by 2%, and `200k`, `1m` and `4m` on a path of 2 ms by 4, 6 and 10%. Those were not traced or taken again.
 
 ## Early records of 32 KiB
 
