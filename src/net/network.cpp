@@ -45,7 +45,7 @@ class Network::TcpSocket final : public protocol::Socket {
   }
 
   Moved write(std::span<const iovec> from) override {
-    if (ends_a_pause()) keep_congestion_window();
+    if (!has_priority_ && ends_a_pause()) keep_congestion_window();
     const msghdr message = message_of(from);
     const Moved result = moved(sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL));
     metered_.note_write();
@@ -84,6 +84,7 @@ class Network::TcpSocket final : public protocol::Socket {
       set(IPPROTO_IPV6, IPV6_TCLASS, network_.urgent_dscp_ << 2);
     }
     set(SOL_SOCKET, SO_PRIORITY, interactive);
+    has_priority_ = true;
   }
 
   void ignore_input(bool ignores) override { ignores_input_ = ignores; }
@@ -260,6 +261,7 @@ class Network::TcpSocket final : public protocol::Socket {
   bool has_changed_to_bbr_ = false;
   bool ignores_input_ = false;
   bool reports_to_urgent_readers_ = false;
+  bool has_priority_ = false;
   std::int64_t written_at_ms_ = 0;
 };
 

@@ -76,11 +76,13 @@ Channel urgent_channel(const Node& node) {
 /// Sends until both ends of the pair's urgent connection are there.
 void connect(const Channel& from, const Channel& to) {
   const std::size_t before = marks_of_urgent_sockets().size();
-  ASSERT_TRUE(eventually([&] {
+  const auto pass_one = [&] {
     const auto received = receive(to, from.rank(), 0, 0);
-    return send(from, to.rank(), 0, {}).wait().ok() && received.holds(0) &&
-           marks_of_urgent_sockets().size() >= before + 2;
-  }));
+    return send(from, to.rank(), 0, {}).wait().ok() && received.holds(0);
+  };
+  ASSERT_TRUE(
+      eventually([&] { return pass_one() && marks_of_urgent_sockets().size() >= before + 2; }));
+  ASSERT_TRUE(pass_one());  // The turns that opened them are over.
 }
 
 class Urgent : public testing::Test {

@@ -101,7 +101,8 @@ class Socket {
   virtual void limit_rate(std::uint64_t /*bytes_per_second*/) {}
   /// If packets are being lost, stops taking that as a sign to slow down.
   virtual void adapt_to_loss() = 0;
-  /// Lets its packets pass others, in the queues that allow that.
+  /// Lets its packets pass others, in the queues that allow that. From then on, several threads may
+  /// write at once.
   virtual void give_priority() {}
   /// Counts its traffic as that of the link to `peer`, for `landfall top`.
   virtual void count_for(Rank /*peer*/) {}

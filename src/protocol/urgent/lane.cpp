@@ -60,8 +60,7 @@ bool UrgentLane::note_run(Ticket& ticket) {
 
 void UrgentLane::note_original(Rank peer, std::uint32_t serial) {
   const Lock lock(mutex_);
-  Source& source = sources_[peer];
-  if (!source.is_overtaken(serial)) source.newest_original = serial;
+  sources_[peer].note_original(serial);
 }
 
 void UrgentLane::keep_confirm(Rank peer, const wire::Frame& confirm) {

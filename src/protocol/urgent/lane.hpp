@@ -12,6 +12,7 @@
 #include "protocol/base/presence.hpp"
 #include "protocol/base/shards.hpp"
 #include "protocol/urgent/pipe.hpp"
+#include "protocol/urgent/serials.hpp"
 #include "protocol/urgent/ticket.hpp"
 
 namespace landfall::protocol {
@@ -114,8 +115,6 @@ class UrgentLane {
   void attach(std::shared_ptr<Pipe> pipe, bool is_outgoing);
   void detach(Pipe& pipe);
   std::vector<Breakage> take_breakages();
-  /// Writes what the socket had no room for.
-  void flush(const std::shared_ptr<Pipe>& pipe);
   /// The session has ended, and a new process counts from the start.
   void forget(Rank peer);
 
@@ -140,23 +139,8 @@ class UrgentLane {
     std::uint32_t last_serial = 0;
     std::uint32_t copies = 0;  ///< Pending sends that have had one.
   };
-  struct Source {
-    std::optional<std::uint32_t> newest_original;
-    std::array<std::uint32_t, 256> matched{};  ///< The latest serials, each in its own place.
-
-    void note_match(std::uint32_t serial) { matched[serial % matched.size()] = serial; }
-    [[nodiscard]] bool has_matched(std::uint32_t serial) const {
-      return matched[serial % matched.size()] == serial;
-    }
-    [[nodiscard]] bool is_overtaken(std::uint32_t serial) const {
-      return newest_original && static_cast<std::int32_t>(serial - *newest_original) <= 0;
-    }
-  };
-
   bool post_send(std::unique_ptr<Ticket> ticket, absl::FunctionRef<void()> enqueue);
   bool post_receive(std::unique_ptr<Ticket> ticket, absl::FunctionRef<void()> enqueue);
-  /// For the thread that has the pipe in use, which this ends.
-  void write(const std::shared_ptr<Pipe>& pipe, std::vector<std::byte> frames);
   void note_breakage(const std::shared_ptr<Pipe>& pipe, bool is_corrupt);
 
   enum class Reading { drained, full, broken, corrupt };
@@ -189,7 +173,7 @@ class UrgentLane {
   Table<Line> lines_;
   Table<Chain> chains_;
   absl::node_hash_map<Rank, Destination> destinations_;
-  absl::node_hash_map<Rank, Source> sources_;
+  absl::node_hash_map<Rank, Serials> sources_;
   absl::flat_hash_map<Token, std::shared_ptr<Pipe>> incoming_;
   List<Ticket, &Ticket::in_news> news_;
   std::vector<Breakage> breakages_;

@@ -9,9 +9,6 @@
 namespace landfall::protocol {
 namespace {
 
-/// Left to a writer that may have lost its core. Beyond this, the originals will be there first.
-constexpr std::size_t most_waiting_bytes = 4 * max_urgent_bytes;
-
 /// The library's own operations and callbacks, and the program's that run inside a turn, belong on
 /// the engine's thread.
 bool suits_readers(const Operation& receive) {
@@ -104,7 +101,6 @@ bool UrgentLane::post_send(std::unique_ptr<Ticket> ticket, absl::FunctionRef<voi
   chain.last_serial = send.serial;
 
   const bool has_copy = !copy.empty() && to.pipe && to.pipe->is_open &&
-                        to.pipe->waiting.size() < most_waiting_bytes &&
                         distance <= std::numeric_limits<std::uint16_t>::max() &&
                         may_overtake_on(send.key.channel);
   if (has_copy) {
@@ -114,43 +110,10 @@ bool UrgentLane::post_send(std::unique_ptr<Ticket> ticket, absl::FunctionRef<voi
   }
   send.operation.urgent = std::move(ticket);
   enqueue();
-  if (!has_copy) return true;
-  if (std::exchange(to.pipe->is_in_use, true)) {
-    to.pipe->waiting.insert(to.pipe->waiting.end(), copy.begin(), copy.end());
-    return true;
-  }
-  const std::shared_ptr<Pipe> pipe = to.pipe;
+  const std::shared_ptr<Pipe> pipe = has_copy ? to.pipe : nullptr;
   lock.unlock();
-  write(pipe, std::move(copy));
+  if (pipe && !pipe->write(copy)) note_breakage(pipe, false);
   return true;
-}
-
-void UrgentLane::flush(const std::shared_ptr<Pipe>& pipe) {
-  Lock lock(mutex_);
-  if (!pipe->is_open || std::exchange(pipe->is_in_use, true)) return;
-  lock.unlock();
-  write(pipe, {});
-}
-
-void UrgentLane::write(const std::shared_ptr<Pipe>& pipe, std::vector<std::byte> frames) {
-  // Its own task is waiting, so it does only a little for the others.
-  constexpr int most_writes = 4;
-  Connection& connection = pipe->connection;
-  int error = 0;
-  for (int n = 1;; ++n) {
-    error = connection.write();
-    // Copies that find the socket full would come too late to be of use.
-    if (error == 0 && !connection.holds_output() && !frames.empty()) {
-      error = connection.write(connection.seal(frames));
-      pipe->has_written = true;
-    }
-    frames.clear();
-    const Lock lock(mutex_);
-    frames.swap(pipe->waiting);
-    pipe->is_in_use = error == 0 && !frames.empty() && n < most_writes;
-    if (!pipe->is_in_use) break;
-  }
-  if (error != 0) note_breakage(pipe, false);
 }
 
 }  // namespace landfall::protocol

@@ -23,7 +23,7 @@ UrgentLane::Harvest UrgentLane::read(Token token, Scratch& scratch) {
   const auto found = incoming_.find(token);
   if (found == incoming_.end() || !found->second->is_open) return harvest;
   const std::shared_ptr<Pipe> pipe = found->second;
-  pipe->is_wanted = std::exchange(pipe->is_in_use, true);
+  pipe->is_wanted = std::exchange(pipe->has_a_reader, true);
   if (pipe->is_wanted) return harvest;
 
   Reading reading = Reading::drained;
@@ -36,7 +36,7 @@ UrgentLane::Harvest UrgentLane::read(Token token, Scratch& scratch) {
   }
   // The worker that the push wakes may take this core, so the pipe is freed before that. Nothing
   // more may be read from one that has lost its place in the stream.
-  pipe->is_in_use = reading >= Reading::broken;
+  pipe->has_a_reader = reading >= Reading::broken;
   lock.unlock();
   if (reading >= Reading::broken) note_breakage(pipe, reading == Reading::corrupt);
   return harvest;
@@ -48,7 +48,7 @@ UrgentLane::Reading UrgentLane::read_once(Pipe& pipe, Scratch& scratch, Harvest&
   const Moved moved = pipe.connection.read(scratch, bytes, bytes_in_a_read);
   if (moved.error != 0) return Reading::broken;
   for (;;) {
-    const wire::Parsed parsed = pipe.connection.parse(bytes);
+    const wire::Parsed parsed = wire::parse(bytes, pipe.position);
     if (parsed.status == Status::corrupt ||
         wire::frame_length(bytes) > sizeof(wire::Frame) + max_urgent_bytes)
       return Reading::corrupt;
@@ -73,9 +73,9 @@ void UrgentLane::take_copy(Pipe& pipe, const wire::Parsed& copy, Harvest& harves
   std::shared_ptr<UrgentReport> report = UrgentReport::make();
   Lock lock(mutex_);
   if (!pipe.is_open || message.serial == 0) return;
-  Source& source = sources_[pipe.peer];
-  const bool is_overtaken = source.is_overtaken(message.serial);
-  if (is_overtaken && source.has_matched(message.serial)) return;
+  Serials& source = sources_[pipe.peer];
+  if (source.has_matched(message.serial)) return;
+  const bool is_overtaken = source.is_too_old(message.serial);
   Ticket* const receive = report && !is_overtaken ? receive_for(message, frame.patient) : nullptr;
   if (receive == nullptr) {
     std::uint8_t& misses = misses_on(message.key);

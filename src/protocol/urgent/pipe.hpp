@@ -1,25 +1,36 @@
 #pragma once
 
 #include <atomic>
-#include <vector>
+#include <cstdint>
+#include <span>
 
 #include "protocol/base/connection.hpp"
 
 namespace landfall::protocol {
 
 /// A connection of the `UrgentLane`. It carries copies one way.
+///
+/// A writer may lose its core at any moment, so writers never wait for each other. Each frame is
+/// written by one call, which the kernel does not interleave with another while it has room. All
+/// frames therefore have the same position, and the reader tells a repeat by its serial.
 struct Pipe {
-  Pipe(Rank its_peer, Connection&& its_connection)
-      : peer(its_peer), connection(std::move(its_connection)) {}
+  Pipe(Rank its_peer, Connection&& its_connection, wire::Position of_frames);
+
+  /// Any thread may call it. A frame that finds the socket full is dropped, since it would come too
+  /// late. False if the pipe is broken.
+  bool write(std::span<std::byte> frame);
 
   const Rank peer;
+  const wire::Position position;
   Connection connection;
+  std::atomic<bool> has_written = false;
   // The lane's lock guards these.
   bool is_open = true;
-  bool is_in_use = false;          ///< One thread at a time reads or writes.
-  bool is_wanted = false;          ///< By a second reader, meanwhile.
-  std::vector<std::byte> waiting;  ///< Frames that others have left to its writer.
-  std::atomic<bool> has_written = false;
+  bool has_a_reader = false;
+  bool is_wanted = false;  ///< By a second reader, meanwhile.
+
+ private:
+  std::atomic<std::int64_t> room_bytes_ = 0;  ///< The socket has at least so much.
 };
 
 }  // namespace landfall::protocol

@@ -56,9 +56,10 @@ void Pipes::handle_greeted(Greeted greeted) {
   Pair& pair = pairs_[peer.rank()];
   std::shared_ptr<Pipe>& pipe = is_outgoing ? pair.outgoing : pair.incoming;
   close(pipe);
-  pipe = std::make_shared<Pipe>(peer.rank(), std::move(greeted.connection));
+  pipe = std::make_shared<Pipe>(
+      peer.rank(), std::move(greeted.connection),
+      wire::first_position((is_outgoing ? greeted.mine : greeted.theirs).nonce));
   usher_.lane()->attach(pipe, is_outgoing);
-  pipe->connection.socket().give_priority();
   if (is_outgoing) {
     pair.dialled_at = never;
     pair.acknowledged_bytes = 0;
@@ -122,7 +123,6 @@ void Pipes::take_turn(bool is_tick) {
 void Pipes::check_progress(Pair& pair) {
   Pipe& pipe = *pair.outgoing;
   if (!pipe.has_written.exchange(false) && pair.unmoved_since == never) return;
-  usher_.lane()->flush(pair.outgoing);
   const Socket& socket = pipe.connection.socket();
   const std::uint64_t bytes = socket.acknowledged_bytes();
   const bool has_moved = std::exchange(pair.acknowledged_bytes, bytes) != bytes;
