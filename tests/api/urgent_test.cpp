@@ -125,6 +125,23 @@ TEST_F(Urgent, TheLargestMessagePassesWithItsHeader) {
   EXPECT_EQ(received.wait().header, 77);
 }
 
+TEST_F(Urgent, MessagesThatNeedTheReceiversEnginePassTheSendersInOrderAndArriveOnce) {
+  const Inbox<std::uint32_t> headers;
+  receiver_.subscribe(tag, {}, [headers](const Message& message) { headers(message.header()); });
+  inspect(nodes_[1]);
+  std::vector<Transfer> sent;
+  {
+    const StoppedEngine stopped(nodes_[0]);
+    const auto at_once = receive(receiver_, 0, tag, eager_size, {.at_once = true});
+    for (std::uint32_t n = 0; n < 4; ++n)
+      sent.push_back(send(sender_, 1, tag, pattern(eager_size), {.header = n}));
+    EXPECT_TRUE(at_once.holds(eager_size));
+    for (std::uint32_t n = 1; n < 4; ++n) EXPECT_EQ(headers.next(), n);
+  }
+  for (const Transfer& each : sent) EXPECT_THAT(each.wait(), Succeeded());
+  EXPECT_TRUE(headers.stays_empty());
+}
+
 TEST_F(Urgent, ALargerMessageIsRefusedByNameAndShiftsNothing) {
   const auto first = receive(receiver_, 0, tag, 2 * max_urgent_bytes);
   const auto second = receive_one();

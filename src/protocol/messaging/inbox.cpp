@@ -257,6 +257,7 @@ void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::b
     hold(receive, envelope, std::move(copy));
   } else if (standing_.room_for(envelope) > 0) {
     standing_.take(envelope, std::move(copy), open_head(peer, envelope, true), guard);
+    if (envelope.serial != 0) usher_.note_subscribed(envelope);
   } else if (budget_.admits(peer.in, charge)) {
     budget_.charge(peer.in, charge);
     matcher_.add(std::make_unique<Arrival>(Arrival{.envelope = envelope,
@@ -266,6 +267,27 @@ void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::b
     peer.in.early_pushes += envelope.is_pushed;
   } else {
     refuse(peer, charge);
+  }
+}
+
+void Inbox::offer_copy(const Envelope& envelope, std::span<const std::byte> payload,
+                       absl::FunctionRef<void()> on_match) {
+  // A cancel finds messages by their place in the stream. This has none, so it must not linger.
+  const SourceBucket* const bucket = matcher_.find(envelope.key);
+  const auto is_decided = [](const Operation& each) { return each.stage == Stage::decided; };
+  if (bucket != nullptr && !std::ranges::all_of(bucket->matched, is_decided)) return;
+
+  if (ReceiveQueue* const queue = receives_for(envelope)) {
+    Operation& receive = queue->posted.front();
+    if (receive.awaits_buffer) return;
+    on_match();
+    match_ahead(receive, envelope);
+    deliveries_.fill(receive, payload);
+  } else if (standing_.has_spare_room_for(envelope)) {
+    on_match();
+    Shards::Guard guard(context_.shards);
+    standing_.take(envelope, copy_of(payload), nullptr, guard);
+    usher_.note_subscribed(envelope);
   }
 }
 

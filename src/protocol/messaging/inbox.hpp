@@ -35,6 +35,10 @@ class Inbox {
   void handle_frame(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload);
   /// Matches a posted receive to a message that a reader of the urgent lane has given it.
   void match_ahead(Operation& receive, const Envelope& envelope);
+  /// For the copy of an urgent message, which is neither held nor refused. If a receive or a
+  /// subscription can take it now, `on_match` is called before any buffer is touched.
+  void offer_copy(const Envelope& envelope, std::span<const std::byte> payload,
+                  absl::FunctionRef<void()> on_match);
   /// Refunds it. No arrival was ever confirmed, so dropping one loses nothing.
   std::unique_ptr<Arrival> take_out(Arrival& arrival);
 

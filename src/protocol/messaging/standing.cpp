@@ -177,6 +177,14 @@ std::uint64_t StandingReceives::room_for(const Envelope& envelope, bool is_probe
   return room;
 }
 
+bool StandingReceives::has_spare_room_for(const Envelope& envelope) {
+  const Standing* const standing = all_.empty() ? nullptr : find(envelope.key);
+  return standing != nullptr && !standing->takes_offers && posts_.run >= posts_.seen &&
+         !standing->reservation.holder() && !standing->turned_away.is_linked() &&
+         !standing->saves_room && inbox_.matcher().first_arrival_on(envelope.key) == nullptr &&
+         room_in(*standing, envelope) > 0;
+}
+
 Operation& StandingReceives::make_receive(const Standing& standing, const Envelope& envelope,
                                           std::unique_ptr<std::byte[]> payload,
                                           std::unique_ptr<Head> head) {

@@ -70,6 +70,9 @@ class StandingReceives {
   /// How many messages like this one could be taken now. Early arrivals go first, and so do
   /// receives that have been posted and not yet run.
   std::uint64_t room_for(const Envelope& envelope, bool is_probe = false);
+  /// Whether a subscription could take it with nobody waiting. Unlike `room_for`, it changes
+  /// nothing.
+  [[nodiscard]] bool has_spare_room_for(const Envelope& envelope);
   /// Only after `room_for` said yes, under the same guard. It releases that as soon as it can.
   void take(const Envelope& envelope, std::unique_ptr<std::byte[]> payload,
             std::unique_ptr<Head> head, Shards::Guard& guard);

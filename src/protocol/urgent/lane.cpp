@@ -81,8 +81,29 @@ std::vector<UrgentLane::News> UrgentLane::take_news(bool all) {
     claim.in_news.unlink();
     taken.push_back({&claim, claim.stage});
   }
-  has_news_ = !news_.empty() || !breakages_.empty();
+  update_news();
   return taken;
+}
+
+std::vector<UrgentLane::Leftover> UrgentLane::take_leftovers() {
+  const Lock lock(mutex_);
+  std::vector<Leftover> taken = std::exchange(leftovers_, {});
+  leftover_bytes_ = 0;
+  update_news();
+  return taken;
+}
+
+bool UrgentLane::is_next(const Leftover& copy, const Serials& subscribed) {
+  const Lock lock(mutex_);
+  if (!copy.pipe->is_open || !may_overtake_on(copy.message.key.channel)) return false;
+  Serials& source = sources_[copy.pipe->peer];
+  const std::uint32_t serial = copy.message.serial;
+  const std::uint32_t previous = serial - copy.distance;
+  if (source.is_too_old(serial) || source.has_matched(serial) ||
+      (copy.distance != 0 && !source.has_matched(previous) && !subscribed.has_matched(previous)))
+    return false;
+  source.note_original(serial);
+  return true;
 }
 
 bool UrgentLane::has_copies_for(Rank peer) {
@@ -129,8 +150,9 @@ void UrgentLane::note_breakage(const std::shared_ptr<Pipe>& pipe, bool is_corrup
 
 std::vector<UrgentLane::Breakage> UrgentLane::take_breakages() {
   const Lock lock(mutex_);
-  has_news_ = !news_.empty();
-  return std::exchange(breakages_, {});
+  std::vector<Breakage> taken = std::exchange(breakages_, {});
+  update_news();
+  return taken;
 }
 
 void UrgentLane::forget(Rank peer) {

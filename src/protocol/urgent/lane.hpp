@@ -23,7 +23,7 @@ class UrgentHost {
   virtual EngineHost::Clocks clocks() = 0;
   /// Has the engine take a turn.
   virtual void call_engine() = 0;
-  /// An urgent message from that peer is left to the engine, which should not wait for a group.
+  /// That peer's original may be needed, and should not wait for a group.
   virtual void hurry_engine(Rank peer) = 0;
 
  protected:
@@ -35,7 +35,8 @@ class UrgentHost {
 /// Each such message goes through the session like any other, as its *original*. Its posting thread
 /// also writes a *copy* to a connection of its own, a *pipe*. A reader that can prove which receive
 /// the copy is for completes that receive, and the engine later confirms it and drops the original.
-/// In any doubt the copy is dropped. So the lane repairs, holds and decides nothing.
+/// Failing that, the engine may match the copy in the original's place. In any doubt it is dropped.
+/// So the lane repairs, holds and decides nothing.
 ///
 /// One lock guards it. No buffer of the program's, socket or ready queue is touched under that.
 class UrgentLane {
@@ -54,6 +55,13 @@ class UrgentLane {
   struct News {
     Ticket* ticket;
     Ticket::Stage stage;
+  };
+  /// A copy that no reader could deliver. The engine may still have a use for it.
+  struct Leftover {
+    std::shared_ptr<Pipe> pipe;
+    Envelope message;
+    std::uint16_t distance;
+    std::vector<std::byte> payload;
   };
   struct Breakage {
     std::shared_ptr<Pipe> pipe;
@@ -109,6 +117,9 @@ class UrgentLane {
   [[nodiscard]] bool has_news() const { return has_news_.load(); }
   /// Oldest first. Receives that are being filled are left to their readers, unless it takes `all`.
   std::vector<News> take_news(bool all);
+  std::vector<Leftover> take_leftovers();
+  /// Whether the engine may match it now. `subscribed` has what the peer has sent to subscriptions.
+  bool is_next(const Leftover& copy, const Serials& subscribed);
   [[nodiscard]] bool has_copies_for(Rank peer);
   void leave(Ticket& ticket);
 
@@ -144,12 +155,14 @@ class UrgentLane {
   void note_breakage(const std::shared_ptr<Pipe>& pipe, bool is_corrupt);
 
   enum class Reading { drained, full, broken, corrupt };
-  Reading read_once(Pipe& pipe, Scratch& scratch, Harvest& harvest);
-  void take_copy(Pipe& pipe, const wire::Parsed& copy, Harvest& harvest);
+  Reading read_once(const std::shared_ptr<Pipe>& pipe, Scratch& scratch, Harvest& harvest);
+  void take_copy(const std::shared_ptr<Pipe>& pipe, const wire::Parsed& copy, Harvest& harvest);
+  void leave_to_engine(Leftover copy);
   void finish(Ticket& receive, bool is_good, std::shared_ptr<UrgentReport> report,
               Harvest& harvest);
 
   // These need the lock.
+  void update_news() { has_news_ = !news_.empty() || !leftovers_.empty() || !breakages_.empty(); }
   [[nodiscard]] bool may_overtake_on(ChannelId channel) const;
   /// The receive that the engine would give the message to, if a reader may fill it.
   Ticket* receive_for(const Envelope& message, std::uint16_t distance);
@@ -176,6 +189,8 @@ class UrgentLane {
   absl::node_hash_map<Rank, Serials> sources_;
   absl::flat_hash_map<Token, std::shared_ptr<Pipe>> incoming_;
   List<Ticket, &Ticket::in_news> news_;
+  std::vector<Leftover> leftovers_;
+  std::size_t leftover_bytes_ = 0;
   std::vector<Breakage> breakages_;
   /// Copies that found no receive, so their originals may be waiting for one. Tags share these.
   std::array<std::uint8_t, 251> misses_{};

@@ -14,6 +14,8 @@ using Stage = UrgentTicket::Stage;
 constexpr int most_reads = 3;
 constexpr std::size_t bytes_in_a_read = max_urgent_bytes + 1024;
 constexpr int most_receives_passed = 1024;
+/// For all peers together, until the engine's next turn.
+constexpr std::size_t most_leftover_bytes = 4 * max_urgent_bytes;
 
 }  // namespace
 
@@ -29,7 +31,7 @@ UrgentLane::Harvest UrgentLane::read(Token token, Scratch& scratch) {
   Reading reading = Reading::drained;
   for (int n = 0; n < most_reads; ++n) {
     lock.unlock();
-    reading = read_once(*pipe, scratch, harvest);
+    reading = read_once(pipe, scratch, harvest);
     lock.lock();
     harvest.has_more = std::exchange(pipe->is_wanted, false) || reading == Reading::full;
     if (!harvest.has_more || reading >= Reading::broken) break;
@@ -42,13 +44,14 @@ UrgentLane::Harvest UrgentLane::read(Token token, Scratch& scratch) {
   return harvest;
 }
 
-UrgentLane::Reading UrgentLane::read_once(Pipe& pipe, Scratch& scratch, Harvest& harvest) {
+UrgentLane::Reading UrgentLane::read_once(const std::shared_ptr<Pipe>& pipe, Scratch& scratch,
+                                          Harvest& harvest) {
   using Status = wire::Parsed::Status;
   std::span<const std::byte> bytes;
-  const Moved moved = pipe.connection.read(scratch, bytes, bytes_in_a_read);
+  const Moved moved = pipe->connection.read(scratch, bytes, bytes_in_a_read);
   if (moved.error != 0) return Reading::broken;
   for (;;) {
-    const wire::Parsed parsed = wire::parse(bytes, pipe.position);
+    const wire::Parsed parsed = wire::parse(bytes, pipe->position);
     if (parsed.status == Status::corrupt ||
         wire::frame_length(bytes) > sizeof(wire::Frame) + max_urgent_bytes)
       return Reading::corrupt;
@@ -57,13 +60,14 @@ UrgentLane::Reading UrgentLane::read_once(Pipe& pipe, Scratch& scratch, Harvest&
     take_copy(pipe, parsed, harvest);
     bytes = bytes.subspan(parsed.length());
   }
-  pipe.connection.keep(bytes);
+  pipe->connection.keep(bytes);
   return moved.bytes == bytes_in_a_read ? Reading::full : Reading::drained;
 }
 
-void UrgentLane::take_copy(Pipe& pipe, const wire::Parsed& copy, Harvest& harvest) {
+void UrgentLane::take_copy(const std::shared_ptr<Pipe>& pipe, const wire::Parsed& copy,
+                           Harvest& harvest) {
   const wire::Frame& frame = copy.frame;
-  const Envelope message{.key = {frame.tag, frame.channel, pipe.peer},
+  const Envelope message{.key = {frame.tag, frame.channel, pipe->peer},
                          .id = frame.id,
                          .size = frame.size,
                          .priority = std::numeric_limits<std::int32_t>::max(),
@@ -72,8 +76,8 @@ void UrgentLane::take_copy(Pipe& pipe, const wire::Parsed& copy, Harvest& harves
                          .header = frame.extra};
   std::shared_ptr<UrgentReport> report = UrgentReport::make();
   Lock lock(mutex_);
-  if (!pipe.is_open || message.serial == 0) return;
-  Serials& source = sources_[pipe.peer];
+  if (!pipe->is_open || message.serial == 0) return;
+  Serials& source = sources_[pipe->peer];
   if (source.has_matched(message.serial)) return;
   const bool is_overtaken = source.is_too_old(message.serial);
   Ticket* const receive = report && !is_overtaken ? receive_for(message, frame.patient) : nullptr;
@@ -81,16 +85,31 @@ void UrgentLane::take_copy(Pipe& pipe, const wire::Parsed& copy, Harvest& harves
     std::uint8_t& misses = misses_on(message.key);
     if (misses < std::numeric_limits<std::uint8_t>::max()) ++misses;
     lock.unlock();
-    return host_.hurry_engine(pipe.peer);
+    host_.hurry_engine(pipe->peer);
+    if (!is_overtaken)
+      leave_to_engine({pipe, message, frame.patient, {copy.payload.begin(), copy.payload.end()}});
+    return;
   }
   receive->stage = Stage::filling;
-  receive->sources = pipe.peer;
+  receive->sources = pipe->peer;
   receive->message = message;
   source.note_match(message.serial);
   news_.push_back(*receive);
   has_news_ = true;
   lock.unlock();
   finish(*receive, copy_into(receive->operation, copy.payload), std::move(report), harvest);
+}
+
+void UrgentLane::leave_to_engine(Leftover copy) {
+  const std::size_t bytes = sizeof copy + copy.payload.size();
+  {
+    const Lock lock(mutex_);
+    if (leftover_bytes_ + bytes > most_leftover_bytes) return;
+    leftovers_.push_back(std::move(copy));
+    has_news_ = true;
+    if (std::exchange(leftover_bytes_, leftover_bytes_ + bytes) > 0) return;
+  }
+  host_.call_engine();
 }
 
 UrgentLane::Ticket* UrgentLane::receive_for(const Envelope& message, std::uint16_t distance) {

@@ -61,6 +61,25 @@ void Usher::open_channels() {
   });
 }
 
+void Usher::take_leftovers() {
+  if (!lane()->has_news()) return;
+  const std::vector<UrgentLane::Leftover> copies = lane()->take_leftovers();
+  // Whatever was posted before they came is put in place for them.
+  if (!copies.empty()) context_.host.run_posted();
+  for (const UrgentLane::Leftover& copy : copies) {
+    const Envelope& message = copy.message;
+    if (!lane()->is_next(copy, subscribed_[message.key.peer])) continue;
+    adopt(true);
+    if (unplaced_ > 0) continue;
+    messaging_.inbox().offer_copy(message, copy.payload,
+                                  [&] { taken_[message.key.peer][message.id] = message.key; });
+  }
+}
+
+void Usher::note_subscribed(const Envelope& message) {
+  if (lane() != nullptr) subscribed_[message.key.peer].note_match(message.serial);
+}
+
 void Usher::recall() {
   if (lane() == nullptr) return;
   if (!std::exchange(is_suspended_, true)) lane()->suspend();
@@ -77,6 +96,7 @@ void Usher::forget(const Peer& peer) {
   if (lane() == nullptr) return;
   lane()->forget(peer.rank());
   taken_.erase(peer.rank());
+  subscribed_.erase(peer.rank());
 }
 
 const wire::Frame* Usher::note_send(const Operation& send) {
@@ -114,7 +134,7 @@ void Usher::adopt(bool all) {
 void Usher::acknowledge(UrgentTicket& claim) {
   const Envelope& message = claim.message;
   Peer& peer = context_.peer(message.key.peer);
-  taken_[peer.rank()][message.id] = claim.id;
+  taken_[peer.rank()][message.id] = message.key;
   claim.sessions_ended = peer.in.sessions_ended;
   if (claim.known_stage != Stage::reported) {
     if (!claim.is_run) ++unplaced_;
@@ -179,6 +199,12 @@ bool Usher::has_copies_for(const Peer& peer) const {
   return lane() != nullptr && lane()->has_copies_for(peer.rank());
 }
 
+bool Usher::is_unfinished(std::uint64_t id, const Key& key) const {
+  const SourceBucket* const bucket = messaging_.inbox().matcher().find(key);
+  return bucket != nullptr &&
+         std::ranges::find(bucket->matched, id, &Operation::message_id) != bucket->matched.end();
+}
+
 /// A sender that has acknowledged a confirmation writes that message no more, and whatever it wrote
 /// earlier came ahead of the acknowledgement.
 void Usher::forget_confirmed() {
@@ -193,7 +219,7 @@ void Usher::forget_confirmed() {
     std::ranges::for_each(stream.unacknowledged, note, &Sequencer::Numbered::frame);
     absl::erase_if(entry.second, [&](const auto& message) {
       return !unacknowledged.contains(message.first) &&
-             context_.ledger.find(message.second) == nullptr;
+             !is_unfinished(message.first, message.second);
     });
     return entry.second.empty();
   });

@@ -3,10 +3,12 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <vector>
 
 #include "protocol/messaging/context.hpp"
+#include "protocol/urgent/serials.hpp"
 
 namespace landfall::protocol {
 
@@ -46,6 +48,8 @@ class Usher {
   void catch_up() {
     if (lane() != nullptr) adopt(false);
   }
+  /// Matches the copies that readers have left to the engine. Only for the node, outside any post.
+  void take_leftovers();
   /// Shuts the lane until the engine has settled, and adopts every claim. It must precede whatever
   /// fails or cancels a receive, or ends the confirmations to a peer.
   void recall();
@@ -68,6 +72,7 @@ class Usher {
   [[nodiscard]] bool concerns(const wire::Frame& message) const;
   /// No copy of that message is taken after this.
   Original note_original(const Peer& peer, std::uint64_t id, std::uint32_t serial);
+  void note_subscribed(const Envelope& message);
   void keep_confirm(const Peer& peer, const wire::Frame& confirm);
 
   /// Whether a send to the peer may have been received although it was never written.
@@ -76,20 +81,23 @@ class Usher {
   bool owes_a_delivery() { return owes_a_delivery_ && std::exchange(owes_a_delivery_, false); }
 
  private:
-  /// From the id of each message that a reader has taken to that of its receive.
-  using Taken = absl::flat_hash_map<std::uint64_t, std::uint64_t>;
+  /// The tag of each message whose copy has matched, by its id.
+  using Taken = absl::flat_hash_map<std::uint64_t, Key>;
 
   void adopt(bool all);
   void acknowledge(UrgentTicket& claim);
   /// Brings the receive itself up to date, once the engine has it.
   void apply(UrgentTicket& claim);
   void open_channels();
+  [[nodiscard]] bool is_unfinished(std::uint64_t id, const Key& key) const;
   void forget_confirmed();
 
   const Context& context_;
   Messaging& messaging_;
   std::unique_ptr<UrgentLane> owned_lane_;
   absl::flat_hash_map<Rank, Taken> taken_;
+  /// Unlike a receive, a subscription's message has no ticket that readers would wait behind.
+  std::map<Rank, Serials> subscribed_;
   std::vector<ChannelId> unopened_;
   /// Claims that are no success yet, on receives whose posts have yet to be run.
   std::uint32_t unplaced_ = 0;
