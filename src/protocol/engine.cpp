@@ -37,8 +37,8 @@ bool Engine::end_turn_of_shard() {
 bool Engine::end_turn() {
   if (shards_.are_lent()) return end_turn_of_shard();
   shards_.run_errands();
-  if (usher().lane() != nullptr) usher().take_leftovers();
   const bool is_tick = now() >= next_tick_ && !closed_;
+  if (usher().lane() != nullptr) usher().take_leftovers(is_tick);
   if (is_tick) handle_tick();
   if (views_.has_work()) views_.take_turn();
   messaging_.take_turn(is_tick);

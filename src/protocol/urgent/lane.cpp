@@ -85,7 +85,7 @@ std::vector<UrgentLane::News> UrgentLane::take_news(bool all) {
   return taken;
 }
 
-std::vector<UrgentLane::Leftover> UrgentLane::take_leftovers() {
+std::vector<Leftover> UrgentLane::take_leftovers() {
   const Lock lock(mutex_);
   std::vector<Leftover> taken = std::exchange(leftovers_, {});
   leftover_bytes_ = 0;
@@ -93,17 +93,15 @@ std::vector<UrgentLane::Leftover> UrgentLane::take_leftovers() {
   return taken;
 }
 
-bool UrgentLane::is_next(const Leftover& copy, const Serials& subscribed) {
+UrgentLane::Turn UrgentLane::turn_of(const Leftover& copy, const Serials& subscribed) {
   const Lock lock(mutex_);
-  if (!copy.pipe->is_open || !may_overtake_on(copy.message.key.channel)) return false;
-  Serials& source = sources_[copy.pipe->peer];
-  const std::uint32_t serial = copy.message.serial;
-  const std::uint32_t previous = serial - copy.distance;
-  if (source.is_too_old(serial) || source.has_matched(serial) ||
-      (copy.distance != 0 && !source.has_matched(previous) && !subscribed.has_matched(previous)))
-    return false;
-  source.note_original(serial);
-  return true;
+  if (!copy.pipe->is_open) return Turn::never;
+  const Serials& source = sources_[copy.pipe->peer];
+  if (source.is_too_old(copy.message.serial)) return Turn::never;
+  const std::uint32_t previous = copy.message.serial - copy.distance;
+  const bool is_next =
+      copy.distance == 0 || source.has_matched(previous) || subscribed.has_matched(previous);
+  return is_next && may_overtake_on(copy.message.key.channel) ? Turn::now : Turn::later;
 }
 
 bool UrgentLane::has_copies_for(Rank peer) {

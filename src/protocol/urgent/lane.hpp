@@ -11,7 +11,7 @@
 
 #include "protocol/base/presence.hpp"
 #include "protocol/base/shards.hpp"
-#include "protocol/urgent/pipe.hpp"
+#include "protocol/urgent/leftover.hpp"
 #include "protocol/urgent/serials.hpp"
 #include "protocol/urgent/ticket.hpp"
 
@@ -56,13 +56,7 @@ class UrgentLane {
     Ticket* ticket;
     Ticket::Stage stage;
   };
-  /// A copy that no reader could deliver. The engine may still have a use for it.
-  struct Leftover {
-    std::shared_ptr<Pipe> pipe;
-    Envelope message;
-    std::uint16_t distance;
-    std::vector<std::byte> payload;
-  };
+  enum class Turn : std::uint8_t { now, later, never };
   struct Breakage {
     std::shared_ptr<Pipe> pipe;
     bool is_corrupt;
@@ -118,8 +112,8 @@ class UrgentLane {
   /// Oldest first. Receives that are being filled are left to their readers, unless it takes `all`.
   std::vector<News> take_news(bool all);
   std::vector<Leftover> take_leftovers();
-  /// Whether the engine may match it now. `subscribed` has what the peer has sent to subscriptions.
-  bool is_next(const Leftover& copy, const Serials& subscribed);
+  /// When the engine may match it. `subscribed` has what the peer has sent to subscriptions.
+  Turn turn_of(const Leftover& copy, const Serials& subscribed);
   [[nodiscard]] bool has_copies_for(Rank peer);
   void leave(Ticket& ticket);
 

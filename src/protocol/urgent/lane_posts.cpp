@@ -112,8 +112,9 @@ bool UrgentLane::post_send(std::unique_ptr<Ticket> ticket, absl::FunctionRef<voi
   enqueue();
   const std::shared_ptr<Pipe> pipe = has_copy ? to.pipe : nullptr;
   lock.unlock();
-  if (pipe && !pipe->write(copy)) note_breakage(pipe, false);
-  return true;
+  const Pipe::Outcome outcome = pipe ? pipe->write(copy) : Pipe::Outcome::dropped;
+  if (outcome == Pipe::Outcome::broken) note_breakage(pipe, false);
+  return outcome != Pipe::Outcome::written;
 }
 
 }  // namespace landfall::protocol

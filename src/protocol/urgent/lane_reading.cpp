@@ -14,8 +14,6 @@ using Stage = UrgentTicket::Stage;
 constexpr int most_reads = 3;
 constexpr std::size_t bytes_in_a_read = max_urgent_bytes + 1024;
 constexpr int most_receives_passed = 1024;
-/// For all peers together, until the engine's next turn.
-constexpr std::size_t most_leftover_bytes = 4 * max_urgent_bytes;
 
 }  // namespace
 
@@ -74,9 +72,10 @@ void UrgentLane::take_copy(const std::shared_ptr<Pipe>& pipe, const wire::Parsed
                          .eager = true,
                          .serial = static_cast<std::uint32_t>(frame.priority),
                          .header = frame.extra};
+  if (message.serial == 0 || !pipe->read.note_once(message.serial)) return;
   std::shared_ptr<UrgentReport> report = UrgentReport::make();
   Lock lock(mutex_);
-  if (!pipe->is_open || message.serial == 0) return;
+  if (!pipe->is_open) return;
   Serials& source = sources_[pipe->peer];
   if (source.has_matched(message.serial)) return;
   const bool is_overtaken = source.is_too_old(message.serial);
@@ -101,10 +100,10 @@ void UrgentLane::take_copy(const std::shared_ptr<Pipe>& pipe, const wire::Parsed
 }
 
 void UrgentLane::leave_to_engine(Leftover copy) {
-  const std::size_t bytes = sizeof copy + copy.payload.size();
+  const std::size_t bytes = copy.bytes();
   {
     const Lock lock(mutex_);
-    if (leftover_bytes_ + bytes > most_leftover_bytes) return;
+    if (leftover_bytes_ + bytes > Leftover::most_bytes) return;
     leftovers_.push_back(std::move(copy));
     has_news_ = true;
     if (std::exchange(leftover_bytes_, leftover_bytes_ + bytes) > 0) return;

@@ -14,7 +14,7 @@ Pipe::Pipe(Rank its_peer, Connection&& its_connection, wire::Position of_frames)
   connection.socket().give_priority();
 }
 
-bool Pipe::write(std::span<std::byte> frame) {
+Pipe::Outcome Pipe::write(std::span<std::byte> frame) {
   Socket& socket = connection.socket();
   has_written = true;
   if ((room_bytes_ -= std::ssize(frame)) < 0) {
@@ -22,12 +22,13 @@ bool Pipe::write(std::span<std::byte> frame) {
         most_undelivered_bytes -
         static_cast<std::int64_t>(socket.undelivered_bytes() + frame.size());
     room_bytes_ = left_bytes;
-    if (left_bytes < 0) return true;
+    if (left_bytes < 0) return Outcome::dropped;
   }
   wire::seal_all(frame, position);
   const iovec whole = iovec_of(frame);
   const Moved moved = socket.write({&whole, 1});
-  return moved.error == 0 && (moved.bytes == 0 || moved.bytes == frame.size());
+  if (moved.bytes == frame.size()) return Outcome::written;
+  return moved.error == 0 && moved.bytes == 0 ? Outcome::dropped : Outcome::broken;
 }
 
 }  // namespace landfall::protocol

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "protocol/base/connection.hpp"
+#include "protocol/urgent/serials.hpp"
 
 namespace landfall::protocol {
 
@@ -16,14 +17,17 @@ namespace landfall::protocol {
 struct Pipe {
   Pipe(Rank its_peer, Connection&& its_connection, wire::Position of_frames);
 
+  enum class Outcome : std::uint8_t { written, dropped, broken };
+
   /// Any thread may call it. A frame that finds the socket full is dropped, since it would come too
-  /// late. False if the pipe is broken.
-  bool write(std::span<std::byte> frame);
+  /// late.
+  Outcome write(std::span<std::byte> frame);
 
   const Rank peer;
   const wire::Position position;
   Connection connection;
   std::atomic<bool> has_written = false;
+  Serials read;  ///< Its reader's.
   // The lane's lock guards these.
   bool is_open = true;
   bool has_a_reader = false;

@@ -15,8 +15,14 @@ class Serials {
     std::uint32_t& place = matched_[serial % remembered];
     if (is_too_old(place)) place = serial;
     raise(place, serial);
-    // Their places may have been taken, and a repeated copy would pass for a new one.
+    // Their places may have been taken, so nothing more is known of those.
     raise(too_old_, serial - remembered);
+  }
+  /// The same, but false if it may have been noted before.
+  bool note_once(std::uint32_t serial) {
+    if (is_too_old(serial) || has_matched(serial)) return false;
+    note_match(serial);
+    return true;
   }
 
   [[nodiscard]] bool has_matched(std::uint32_t serial) const {

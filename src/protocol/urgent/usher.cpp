@@ -61,19 +61,33 @@ void Usher::open_channels() {
   });
 }
 
-void Usher::take_leftovers() {
-  if (!lane()->has_news()) return;
-  const std::vector<UrgentLane::Leftover> copies = lane()->take_leftovers();
+void Usher::take_leftovers(bool is_tick) {
+  if (is_tick) leftovers_.clear();
+  if (leftovers_.empty() && !lane()->has_news()) return;
+  // A turn that is held up in a buffer keeps the payload.
+  std::vector<Leftover> copies = std::exchange(leftovers_, {});
+  std::ranges::move(lane()->take_leftovers(), std::back_inserter(copies));
   // Whatever was posted before they came is put in place for them.
   if (!copies.empty()) context_.host.run_posted();
-  for (const UrgentLane::Leftover& copy : copies) {
-    const Envelope& message = copy.message;
-    if (!lane()->is_next(copy, subscribed_[message.key.peer])) continue;
-    adopt(true);
-    if (unplaced_ > 0) continue;
-    messaging_.inbox().offer_copy(message, copy.payload,
-                                  [&] { taken_[message.key.peer][message.id] = message.key; });
+  std::size_t bytes = 0;
+  for (Leftover& copy : copies) {
+    if (!use(copy) && (bytes += copy.bytes()) <= Leftover::most_bytes)
+      leftovers_.push_back(std::move(copy));
   }
+}
+
+bool Usher::use(const Leftover& copy) {
+  const Envelope& message = copy.message;
+  const UrgentLane::Turn turn = lane()->turn_of(copy, subscribed_[message.key.peer]);
+  if (turn != UrgentLane::Turn::now) return turn == UrgentLane::Turn::never;
+  adopt(true);
+  bool has_matched = false;
+  const auto on_match = [&] {
+    taken_[message.key.peer][message.id] = message.key;
+    has_matched = true;
+  };
+  if (unplaced_ == 0) messaging_.inbox().offer_copy(message, copy.payload, on_match);
+  return has_matched;
 }
 
 void Usher::note_subscribed(const Envelope& message) {

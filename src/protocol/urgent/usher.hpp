@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "protocol/messaging/context.hpp"
-#include "protocol/urgent/serials.hpp"
+#include "protocol/urgent/leftover.hpp"
 
 namespace landfall::protocol {
 
@@ -49,7 +49,7 @@ class Usher {
     if (lane() != nullptr) adopt(false);
   }
   /// Matches the copies that readers have left to the engine. Only for the node, outside any post.
-  void take_leftovers();
+  void take_leftovers(bool is_tick);
   /// Shuts the lane until the engine has settled, and adopts every claim. It must precede whatever
   /// fails or cancels a receive, or ends the confirmations to a peer.
   void recall();
@@ -84,6 +84,8 @@ class Usher {
   /// The tag of each message whose copy has matched, by its id.
   using Taken = absl::flat_hash_map<std::uint64_t, Key>;
 
+  /// False if it may be of use later.
+  bool use(const Leftover& copy);
   void adopt(bool all);
   void acknowledge(UrgentTicket& claim);
   /// Brings the receive itself up to date, once the engine has it.
@@ -98,6 +100,7 @@ class Usher {
   absl::flat_hash_map<Rank, Taken> taken_;
   /// Unlike a receive, a subscription's message has no ticket that readers would wait behind.
   std::map<Rank, Serials> subscribed_;
+  std::vector<Leftover> leftovers_;
   std::vector<ChannelId> unopened_;
   /// Claims that are no success yet, on receives whose posts have yet to be run.
   std::uint32_t unplaced_ = 0;

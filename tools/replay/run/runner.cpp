@@ -366,18 +366,27 @@ void Runner::prepare_actions() {
 }
 
 void Runner::post(Scheduler::Caller caller) {
-  scheduler_.add_tasks(*this, actions.ready_tasks, caller);
-  for (const Actions::Send send : actions.sends) {
-    const Part::Send& route = part_.sends[send.index];
-    const Position tag = part_.blocks[send.block].position;
-    const auto sent = [this, send](const Completion& done) { handle_sent(send, done); };
-    if (is_relayed(send.block)) {
-      relays_->await_consumer(route.destination, tag, sent);
-    } else {
-      messenger_.send(route.destination, tag, memory_[send.block], route.priority, sent);
+  const auto post_sends = [this](bool are_urgent) {
+    for (const Actions::Send send : actions.sends) {
+      if ((part_.sends[send.index].priority == urgent_priority) == are_urgent) post_send(send);
     }
-  }
+  };
+  // Each of the others may take a system call, and lose this thread its core.
+  post_sends(true);
+  scheduler_.add_tasks(*this, actions.ready_tasks, caller);
+  post_sends(false);
   for (const BlockIndex incoming : actions.receives) post_receive(incoming);
+}
+
+void Runner::post_send(Actions::Send send) {
+  const Part::Send& route = part_.sends[send.index];
+  const Position tag = part_.blocks[send.block].position;
+  const auto sent = [this, send](const Completion& done) { handle_sent(send, done); };
+  if (is_relayed(send.block)) {
+    relays_->await_consumer(route.destination, tag, sent);
+  } else {
+    messenger_.send(route.destination, tag, memory_[send.block], route.priority, sent);
+  }
 }
 
 void Runner::post_receive(BlockIndex incoming) {

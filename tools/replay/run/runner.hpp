@@ -141,6 +141,7 @@ class Runner final : private TaskSource {
   void prepare_actions();
   void unless_out_of_memory(const auto& step);
   void post(Scheduler::Caller caller);
+  void post_send(Actions::Send send);
   void post_receive(BlockIndex incoming);
   void allocate(BlockIndex block);
   void release(BlockIndex block);
