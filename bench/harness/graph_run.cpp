@@ -46,7 +46,6 @@ struct Runtime {
       : scheduler(options_of(p)), messenger(system.join(scheduler)) {
     if (p.urgent_channel) messenger->open_urgent_channel();
     if (system.is_landfall) greet_all(*messenger);  // The peers do so as they join.
-    if (system.is_landfall && p.urgent_channel) greet_all(*messenger, replay::urgent_priority);
   }
 
   static replay::SchedulerOptions options_of(const Parameters& p) {

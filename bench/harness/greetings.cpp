@@ -17,10 +17,10 @@ void greet_all(const replay::Messenger& job, const PostGreeting& post) {
   pending.wait();
 }
 
-void greet_all(replay::Messenger& messenger, std::int32_t priority) {
+void greet_all(replay::Messenger& messenger) {
   greet_all(messenger, [&](bool is_send, Rank peer, Tag tag, Callback callback) {
-    is_send ? messenger.send(peer, tag, {}, priority, std::move(callback))
-            : messenger.receive(peer, tag, {}, priority, std::move(callback));
+    is_send ? messenger.send(peer, tag, {}, 0, std::move(callback))
+            : messenger.receive(peer, tag, {}, 0, std::move(callback));
   });
 }
 

@@ -12,6 +12,6 @@ using PostGreeting = std::function<void(bool is_send, Rank peer, Tag tag, Callba
 /// Spares a measurement the cost of connecting, as a user who preconnects would: in a small job,
 /// every rank exchanges an empty message with every other.
 void greet_all(const replay::Messenger& job, const PostGreeting& post);
-void greet_all(replay::Messenger& messenger, std::int32_t priority = 0);
+void greet_all(replay::Messenger& messenger);
 
 }  // namespace landfall::bench

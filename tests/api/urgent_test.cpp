@@ -73,7 +73,7 @@ Channel urgent_channel(const Node& node) {
   return channel;
 }
 
-/// Sends until both ends of the pair's urgent connection are there.
+/// Sends until both ends of the pair's two urgent connections are there.
 void connect(const Channel& from, const Channel& to) {
   const std::size_t before = marks_of_urgent_sockets().size();
   const auto pass_one = [&] {
@@ -81,7 +81,7 @@ void connect(const Channel& from, const Channel& to) {
     return send(from, to.rank(), 0, {}).wait().ok() && received.holds(0);
   };
   ASSERT_TRUE(
-      eventually([&] { return pass_one() && marks_of_urgent_sockets().size() >= before + 2; }));
+      eventually([&] { return pass_one() && marks_of_urgent_sockets().size() >= before + 4; }));
   ASSERT_TRUE(pass_one());  // The turns that opened them are over.
 }
 
@@ -299,10 +299,28 @@ TEST(UrgentChannels, TakeThreadsAndSocketsOnlyOnceUsedAndGiveThemBack) {
   EXPECT_TRUE(eventually([] { return readers() == 4; }));
   EXPECT_THAT(marks_of_urgent_sockets(), testing::IsEmpty());
   connect(from, to);
-  EXPECT_THAT(marks_of_urgent_sockets(), testing::ElementsAre(46, 46));
+  EXPECT_THAT(marks_of_urgent_sockets(), testing::ElementsAre(46, 46, 46, 46));
   for (const Rank rank : {0, 1}) EXPECT_EQ(Error(nodes[rank].close()).code, ErrorCode::ok);
   EXPECT_TRUE(eventually([] { return readers() == 0; }));
   EXPECT_THAT(marks_of_urgent_sockets(), testing::IsEmpty());
+}
+
+TEST(UrgentChannels, AreReadyBeforeTheirFirstMessageOnceThePairHasTalked) {
+  Nodes nodes(2);
+  const Channel from = urgent_channel(nodes[0]);
+  const auto pass_one = [&] {
+    const auto received = receive(nodes[1], 0, tag, 0);
+    return send(nodes[0], 1, tag, {}).wait().ok() && received.holds(0);
+  };
+  ASSERT_TRUE(pass_one());
+  EXPECT_TRUE(receive(nodes[1], 0, tag + 1, 0).stays_pending());  // It has been turned down.
+  const Channel to = urgent_channel(nodes[1]);
+  ASSERT_TRUE(eventually([] { return marks_of_urgent_sockets().size() == 4; }));
+  ASSERT_TRUE(pass_one());
+  const StoppedEngine stopped(nodes[1]);
+  const auto received = receive(to, 0, tag, eager_size);
+  send(from, 1, tag, pattern(eager_size));
+  EXPECT_TRUE(received.holds(eager_size));
 }
 
 TEST(UrgentChannels, RunNoCallbackOnAReaderWhateverTheQueue) {

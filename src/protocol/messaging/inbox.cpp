@@ -143,11 +143,13 @@ void Inbox::cancel_from(Operation& receive, std::uint64_t last_order) {
   const bool has_task = queue.cancelled != nullptr;
   matcher_.cancel_from(receive, last_order);
   if (has_task) return;
+  ++cancelled_queues_;
   backlog_.run([this, &queue] {
     TagList& receives = queue.cancelled->receives;
     if (!receives.empty()) fail(receives.front(), {cancellation_});
     if (!receives.empty()) return true;
     queue.cancelled.reset();
+    --cancelled_queues_;
     matcher_.erase_if_unused(queue);
     return false;
   });

@@ -30,6 +30,9 @@ class Inbox {
   void cancel(Operation& receive);
   /// Whether a cancel is still spreading. The messages on its tag are refused meanwhile.
   [[nodiscard]] bool is_cancelling() const { return !cancellations_.empty(); }
+  [[nodiscard]] bool has_receives_to_cancel() const {
+    return is_cancelling() || cancelled_queues_ > 0;
+  }
   /// The later receives on its tag must be failed too. Its sender hears nothing from this.
   void fail(Operation& receive, const Obstacle& obstacle);
   void handle_frame(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload);
@@ -87,6 +90,7 @@ class Inbox {
   Deliveries deliveries_;
   absl::node_hash_map<Key, std::deque<Cancellation::Request>>
       cancellations_;  ///< By tag, oldest first.
+  std::uint32_t cancelled_queues_ = 0;
   CauseRef cancellation_ = make_cause(ErrorCode::cancelled);
 };
 

@@ -121,7 +121,7 @@ class Messaging final : public Failures {
   Lookahead& lookahead() { return lookahead_; }
   Inbox& inbox() { return inbox_; }
   Usher& usher() { return usher_; }
-  /// Whether every ending and cancel has taken its course.
+  /// Whether a waiting receive of a live peer, on a channel that is not revoked, may yet succeed.
   [[nodiscard]] bool is_settled() const;
   StandingReceives& standing() { return standing_; }
   /// Whether an ended session still has operations to fail, or buffers to get back from the movers.

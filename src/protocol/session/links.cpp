@@ -67,6 +67,7 @@ void Links::attach(Peer& peer, Connection connection, bool was_dialled) {
   turn_->linked.push_back(*peer.link);
   follow_owner(*peer.link);
   ++peer.counters().connections;
+  sessions_.pipes().prepare_for(peer.rank());
 }
 
 bool Links::insist_on_own_link(Peer& peer) {

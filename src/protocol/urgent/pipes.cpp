@@ -26,8 +26,13 @@ void Pipes::want(Rank rank) {
     wanted_.insert(rank);
 }
 
+void Pipes::prepare_for(Rank rank) {
+  constexpr std::size_t most_peers_prepared = 32;
+  if (usher_.lane() != nullptr && pairs_.size() + wanted_.size() < most_peers_prepared) want(rank);
+}
+
 bool Pipes::dial(const Peer& peer) {
-  if (!peer.link || !peer.link->synced) return peer.out.pending == 0;
+  if (!peer.link || !peer.link->synced) return !peer.link && peer.out.pending == 0;
   Pair& pair = pairs_[peer.rank()];
   if (pair.outgoing || pair.dialled_at != never || context_.now() < pair.not_before ||
       !may_connect(peer))
@@ -68,6 +73,11 @@ void Pipes::handle_greeted(Greeted greeted) {
   } else {
     pipe->connection.socket().unwatch();
     pipe->connection.move_to(urgent_loop);
+    // If it has turned this node down, it had yet to declare any channel urgent.
+    if (!std::exchange(pair.has_called, true) && pair.not_before != Time{}) {
+      pair.not_before = {};
+      want(peer.rank());
+    }
   }
 }
 
@@ -106,6 +116,11 @@ void Pipes::take_turn(bool is_tick) {
       if (found == pairs_.end()) continue;
       if (found->second.incoming == pipe) close(found->second.incoming);
       if (found->second.outgoing == pipe) give_up_outgoing(found->second);
+    }
+  }
+  if (!std::exchange(has_seen_lane_, true)) {
+    for (const Peer& peer : context_.peers.in_use()) {
+      if (peer.link) prepare_for(peer.rank());
     }
   }
   std::erase_if(wanted_, [this](Rank rank) { return dial(context_.peer(rank)); });

@@ -25,6 +25,9 @@ class Pipes {
 
   /// There are urgent sends to the peer.
   void want(Rank rank);
+  /// The peer has a control connection. The first urgent message may matter most, so a few such
+  /// peers get a pipe ahead of it.
+  void prepare_for(Rank rank);
   [[nodiscard]] wire::Greeting answer(const wire::Greeting& greeting, wire::Greeting answer) const;
   void handle_greeted(Greeted greeted);
   void handle_dial_failed(Rank rank, const DialFailure& failure);
@@ -38,6 +41,7 @@ class Pipes {
     std::shared_ptr<Pipe> incoming;
     std::shared_ptr<Pipe> outgoing;
     Time dialled_at = never;
+    bool has_called = false;
     Backoff backoff;
     Time not_before{};
     std::uint64_t acknowledged_bytes = 0;
@@ -59,6 +63,7 @@ class Pipes {
   std::map<Rank, Pair> pairs_;
   std::map<Token, Rank> outgoing_;
   std::set<Rank> wanted_;
+  bool has_seen_lane_ = false;
 };
 
 }  // namespace landfall::protocol
