@@ -69,10 +69,10 @@ class ControlLoop final : public protocol::EngineHost {
   /// Throws `std::system_error` if the readers cannot be started.
   void make_urgent(ChannelId channel);
   [[nodiscard]] bool is_urgent(ChannelId channel);
-  /// For a command that ends operations: no urgent message overtakes it.
-  void post_ending(Function<void(protocol::Engine&)> command);
+  // No urgent message overtakes these.
+  void post_revocation(ChannelId channel, std::string reason);
   void post_cancel(std::uint64_t id);
-  /// The same for a close. It allocates nothing.
+  /// For a close. It allocates nothing.
   void stop_overtaking();
   /// Like a receive, it may be left until something else wakes the loop.
   void post_for_next_turn(Function<void(protocol::Engine&)> command);

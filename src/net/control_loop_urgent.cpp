@@ -91,14 +91,18 @@ void ControlLoop::hurry(Rank peer) {
   if (Mailbox* const shard = shard_loops_.mailbox_for(peer)) shard->hurry(now + 500us);
 }
 
-void ControlLoop::post_ending(Function<void(Engine&)> command) {
-  post(engine_.usher().ahead_of_copies(std::move(command)));
+void ControlLoop::post_revocation(ChannelId channel, std::string reason) {
+  Function<void(Engine&)> revoke = [channel, reason = std::move(reason)](Engine& engine) {
+    engine.revocations().revoke(channel, engine.self().rank(), reason);
+  };
+  post(is_urgent(channel) ? engine_.usher().ahead_of_copies(std::move(revoke)) : std::move(revoke));
 }
 
 void ControlLoop::post_cancel(std::uint64_t id) {
   const auto cancel = [id](Engine& engine) { engine.cancel(id); };
   UrgentLane* const lane = engine_.usher().lane();
-  lane != nullptr && lane->has_operation(id) ? post_ending(cancel) : post(cancel);
+  if (lane == nullptr || !lane->has_operation(id)) return post(cancel);
+  post(engine_.usher().ahead_of_copies(cancel));
 }
 
 void ControlLoop::stop_overtaking() {

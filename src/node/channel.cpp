@@ -411,9 +411,7 @@ void Channel::make_urgent() const {
 
 void Channel::revoke(std::string_view reason) const {
   const auto alive = core_;
-  alive->loop.post_ending([channel = id_, reason = std::string(reason)](protocol::Engine& engine) {
-    engine.revocations().revoke(channel, engine.self().rank(), reason);
-  });
+  alive->loop.post_revocation(id_, std::string(reason));
 }
 
 void Channel::revoke_on_restart(Sources peers) const {

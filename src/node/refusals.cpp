@@ -133,9 +133,7 @@ void Refusals::keep_order(Operation& post, Rank job_size) {
       fmt::format("the order on tag {} cannot be kept after posts were refused at the limit of {} "
                   "pending operations",
                   post.tag, max_pending_operations));
-  loop_.post_ending([channel = post.channel, cause = post.failure](protocol::Engine& engine) {
-    engine.revocations().revoke(channel, engine.self().rank(), cause->text);
-  });
+  loop_.post_revocation(post.channel, post.failure->text);
   // Only now is every later post sure to fail.
   const std::lock_guard lock(mutex_);
   gaps_.erase(gaps_.lower_bound({post.channel, 0, Kind::send, 0}),

@@ -119,6 +119,7 @@ TEST_F(Urgent, MessagesPassBothEnginesInOrderAndArriveOnce) {
 
 TEST_F(Urgent, TheLargestMessagePassesWithItsHeader) {
   const StoppedEngine stopped(nodes_[1]);
+  nodes_[1].revoke("another channel's end holds up nothing");
   const auto received = receive(receiver_, 0, tag, max_urgent_bytes);
   send(sender_, 1, tag, pattern(max_urgent_bytes), {.header = 77});
   EXPECT_TRUE(received.holds(max_urgent_bytes));

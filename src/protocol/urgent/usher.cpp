@@ -101,9 +101,9 @@ void Usher::recall() {
 }
 
 void Usher::note_revoked(ChannelId channel) {
-  if (lane() == nullptr) return;
+  if (lane() == nullptr || !lane()->is_urgent(channel)) return;
   lane()->shut(channel);
-  recall();
+  adopt(true);
 }
 
 void Usher::forget(const Peer& peer) {
