@@ -412,6 +412,7 @@ names, so search the whole page too.
 - [A restarted script met the other ranks in the wrong program](new-restarted-script-in-the-wrong-program.md)
 - [Restarts were told that the job had ended, while its other ranks waited in `join`](new-roster-died-with-its-holders.md)
 - [A tomography job failed although its result was complete](new-tomography-late-replacement.md)
+- [A host with SIGTERM was drained again and again, until the job had no restart left](notice-spends-all-restarts.md)
 - [An old keeper puts an unsettled entry back into the job folder (open)](old-keeper-puts-back-its-own-entry.md)
 - [One crash used up all restarts while the job folder was full](operations-01-full-folder-spends-restarts.md)
 - [A backup that was restored under a running keeper left a gap in the log](operator-13-restored-folder-stays-old.md)
@@ -654,6 +655,7 @@ names, so search the whole page too.
 - [A handler that chained as documented was killed](core-10-chained-handler-killed.md)
 - [A handler that was put back broke the guard](core-11-handler-put-back.md)
 - [A slow page pauses other small messages (open)](core-16-slow-pages-pause-others.md)
+- [A posting thread read its send after handing it over](express-send-read-after-its-claim.md)
 - [A callback's tasks never ran once every worker was in block_on](graphs-04-left-tasks.md)
 - [A SendNode's delivered send held drains until a worker was free](graphs-08-send-node-holds-drains.md)
 - [A bad buffer crashes a program that has just reset SIGSEGV (open)](known-default-action-meets-bad-buffer.md)

@@ -111,10 +111,10 @@ def repeated_steps() -> list[int]:
     return [step for step, after in pairwise(steps) if step == after]
 
 
-def finish(job: Process) -> None:
+def finish(job: Process, other_truth: Iterable[str] = ()) -> None:
     """It must give 0, and only digests that a run on one rank gives."""
     Path("hurry").touch()
-    truth = answers(sh(f"env LANDFALL_SIZE=1 {SETTINGS} WAVE_SAVE=1 ./wave"))
+    truth = answers(sh(f"env LANDFALL_SIZE=1 {SETTINGS} WAVE_SAVE=1 ./wave")).union(other_truth)
     expect(lambda: job.poll() is not None, "the job's end", 60)
     wrong = [*answers(text()) - truth, *re.findall(r".*BUG.*", text())]
     if job.returncode != 0 or "RESULT" not in text() or wrong:
