@@ -31,6 +31,12 @@ class JobLine {
     incoming_.push(std::move(jobs));
   }
 
+  /// For a pusher that still has many jobs in its cache, where a worker would miss on each. It must
+  /// then see to it that they are taken.
+  void show_own() {
+    if (rest_state_ == Rest::none && size() <= ring_.size()) show_more();
+  }
+
   /// Nothing if there is no job, or if another worker is about to show the next. That worker must
   /// then see to it that they are taken, so ask `can_take` after every call.
   Taken take() {
@@ -64,7 +70,7 @@ class JobLine {
   }
 
  private:
-  static constexpr std::size_t places_per_worker = 256;
+  static constexpr std::size_t places_per_worker = 1024;
 
   struct Place {
     std::atomic<std::uint64_t> ticket{0};  ///< 0 while it is free.

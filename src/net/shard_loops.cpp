@@ -34,11 +34,11 @@ bool ShardLoops::is_own_thread() const {
   return own != nullptr && own->is_of(*this);
 }
 
-bool ShardLoops::post(Job* job, Rank peer, bool can_wait) {
+bool ShardLoops::post(Operation* operation, Rank peer, bool can_wait) {
   const unsigned slice = shards_.slice_of(peer);
   if (shards_.owner_of_slice(slice) == protocol::whole_node || !node_.mailbox.lets_posts_pass())
     return false;
-  boxes_.push(job, slice);
+  boxes_.push(operation, slice);
   wake_owner(slice, can_wait);
   return true;
 }

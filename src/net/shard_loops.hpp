@@ -40,8 +40,8 @@ class ShardLoops {
     const protocol::ShardIndex owner = shards_.owner_of(peer);
     return owner == protocol::whole_node ? nullptr : &loops_[owner - 1].mailbox();
   }
-  /// False if the job must go to the node instead.
-  bool post(Job* job, Rank peer, bool can_wait);
+  /// False if the operation must go to the node instead.
+  bool post(protocol::Operation* operation, Rank peer, bool can_wait);
   /// The same for a mover's notice, which wakes nobody until `wake_for_notices`.
   bool add_notice(Job* notice, Rank peer);
   void wake_for_notices();

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
 
 #include "landfall/job_stack.hpp"
+#include "protocol/base/operation.hpp"
+#include "protocol/base/prefetch.hpp"
 #include "protocol/base/shards.hpp"
 
 namespace landfall::net {
@@ -19,6 +22,18 @@ class SliceBoxes {
 
   /// Call `Mailbox::note_post_in` next.
   void push(Job* job, unsigned slice) { boxes_[slice].jobs.push(Batch(job)); }
+  /// The same, and leaves a trail as `Mailbox::leave_trail` does. The poster's own would lead to
+  /// other slices.
+  void push(protocol::Operation* operation, unsigned slice) {
+    constexpr auto relaxed = std::memory_order_relaxed;
+    Box& box = boxes_[slice];
+    protocol::prefetch_line(&box);
+    const unsigned place = box.next_place.load(relaxed);
+    box.next_place.store((place + 1) % box.latest.size(), relaxed);
+    operation->posted_earlier = box.latest[place].load(relaxed);
+    box.latest[place].store(operation, relaxed);
+    box.jobs.push(Batch(operation));
+  }
   /// Returns who must hear of it, which is the node if the engine has just been merged.
   protocol::ShardIndex note_push(unsigned slice) {
     const protocol::ShardIndex owner = shards_.owner_of_slice(slice);
@@ -53,6 +68,9 @@ class SliceBoxes {
  private:
   struct alignas(64) Box {
     JobStack jobs;
+    /// Only a hint, so posters may race for it.
+    std::array<std::atomic<const Job*>, 6> latest{};
+    std::atomic<unsigned> next_place{0};
   };
 
   const protocol::Shards& shards_;

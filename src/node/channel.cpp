@@ -132,7 +132,7 @@ OperationId subscribe(const Channel& channel, TagRange tags, SubscriptionLimits 
                       HandlerOptions options) {
   const bool is_valid = handler && tags.first <= tags.last && limits.messages > 0;
   auto on_message = [core = Inside::core_of(channel), handler = std::move(handler)](
-                        Operation& message) { handler(Message(core, message)); };
+                        Operation& message) { handler(Message(core->hold(), message)); };
   return post_standing(channel,
                        {.tags = tags,
                         .limits = limits,

@@ -203,15 +203,17 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
     const std::optional<wire::Endpoint> keeper = membership.keeper;
     const bool owes_a_pledge = membership.owes_a_pledge;
     auto core = std::make_shared<Core>(options, std::move(membership), queue);
+    auto chain = core->anchors_.drop(core);
     core->observers_.start(options, metrics_listener);
     check_at_exit(core);
-    core->thread_ = net::start_progress_thread(
-        protocol::control_loop, placement_for(options),
-        [core, open = std::make_unique<scheduling::OpenNode>()]() mutable {
-          core->loop.run();
-          core->observers_.stop();
-          open.reset();
-        });
+    core->thread_ =
+        net::start_progress_thread(protocol::control_loop, placement_for(options),
+                                   [core, chain = std::move(chain),
+                                    open = std::make_unique<scheduling::OpenNode>()]() mutable {
+                                     core->loop.run();
+                                     core->observers_.stop();
+                                     open.reset();
+                                   });
     core->loop.await_threads();
     if (keeper) relay_to_keeper(*core, *keeper);
     if (owes_a_pledge) core->views.pledge(keeper);
@@ -390,7 +392,7 @@ void Core::command(Function<void(protocol::Engine&)> work) {
 }
 
 OperationId Core::post(Draft operation) {
-  const auto alive = shared_from_this();
+  const auto alive = hold();
   const OperationId id{operation->id};
   // The end of a standing receive also destroys the program's handler.
   operation->needs_a_worker = operation->kind == Operation::Kind::standing ||

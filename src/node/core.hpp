@@ -7,6 +7,7 @@
 #include "bootstrap/join/join.hpp"
 #include "landfall/ordered_queue.hpp"
 #include "net/control_loop.hpp"
+#include "node/anchors.hpp"
 #include "node/buffers.hpp"
 #include "node/copy_budget.hpp"
 #include "node/handler_gate.hpp"
@@ -31,6 +32,9 @@ class Core : public std::enable_shared_from_this<Core> {
 
   Core(const Options& options, bootstrap::Membership membership, ReadyQueue& queue);
   ~Core();
+
+  /// As `shared_from_this`, for what is done with each message.
+  [[nodiscard]] std::shared_ptr<Core> hold() { return anchors_.hold(*this); }
 
   /// It allocates nothing, since a node may be destroyed by the unwinding from a std::bad_alloc.
   void close();
@@ -85,6 +89,7 @@ class Core : public std::enable_shared_from_this<Core> {
   /// Sets the `failure` of a send that is too large for its channel.
   void check_if_urgent(protocol::Operation& operation);
 
+  Anchors<Core> anchors_;
   std::mutex members_mutex_;
   Sources members_ = Sources::any();
   std::mutex leaving_mutex_;

@@ -148,7 +148,10 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   [[nodiscard]] bool keeps_order() const { return workers_.size() == 1; }
 
   void add(Batch batch) {
+    constexpr std::size_t fewest_worth_showing = 8;
+    const bool is_large = batch.size() >= fewest_worth_showing;
     line_.push(std::move(batch));
+    if (is_large) line_.show_own();
     sleepers_.wake_one();
   }
 

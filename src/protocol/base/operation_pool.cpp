@@ -6,22 +6,42 @@
 // The program's posts and the library's own have separate stocks of slots. So the size of the first
 // is the limit on pending operations, and no post has to count them.
 
+#include <sched.h>
+
+#include <algorithm>
 #include <atomic>
 
 #include "landfall/handover.hpp"
 #include "landfall/job_stack.hpp"
-#include "protocol/base/kept_slot.hpp"
 #include "protocol/base/operation.hpp"
 #include "protocol/base/prefetch.hpp"
 
 namespace landfall::protocol {
 namespace {
 
-struct alignas(64) Stock {
-  /// The first free slot plus one, under a count of changes that defeats the ABA problem.
-  std::atomic<std::uint64_t> free_list{0};
+/// The top of a stack of free slots.
+struct alignas(8) Top {
+  std::uint64_t changes : 30 = 0;         ///< Defeats the ABA problem.
+  std::uint64_t first_plus_one : 27 = 0;  ///< 0 if it is empty.
+  std::uint64_t depth : 7 = 0;            ///< It wraps.
+};
+
+struct alignas(64) FreeList {
+  std::atomic<Top> top{};
+};
+
+/// Threads that share a shelf may each add one more.
+constexpr std::uint32_t slots_on_a_shelf = 96;
+
+struct Stock {
+  /// A few slots stay with the core that freed them. It has them in its cache, its next post is
+  /// near, and many workers would otherwise fight over one list.
+  std::array<FreeList, 64> shelves{};
+  FreeList others{};
   alignas(64) std::atomic<std::uint32_t> next_new;
   const std::uint32_t end;
+
+  FreeList& own_shelf() { return shelves[static_cast<unsigned>(sched_getcpu()) % shelves.size()]; }
 };
 
 struct alignas(64) Slot {
@@ -33,6 +53,10 @@ struct alignas(64) Slot {
 
 /// Of a slot, up to the operation's callback.
 constexpr std::size_t engines_bytes = 384;
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Winvalid-offsetof"
+static_assert(offsetof(Slot, memory) + offsetof(Operation, callback) <= engines_bytes);
+#pragma GCC diagnostic pop
 
 constexpr std::uint32_t slots_per_block = 256;
 using Block = std::array<Slot, slots_per_block>;
@@ -45,7 +69,6 @@ std::array<std::atomic<Block*>, max_slots / slots_per_block> blocks;
 constinit Stock programs{.next_new = 0, .end = max_pending_operations};
 constinit Stock librarys{.next_new = max_pending_operations, .end = max_slots};
 alignas(64) constinit JobStack waiting_for_room;
-thread_local std::uint32_t kept_slot = no_slot;
 
 std::uint32_t index_of(std::uint64_t id) { return static_cast<std::uint32_t>(id); }
 std::uint64_t pack(std::uint64_t count, std::uint32_t index) { return count << 32 | index; }
@@ -80,18 +103,37 @@ std::uint32_t make_slot(Stock& stock) {
   return index;
 }
 
-std::uint32_t take_slot(Stock& stock) {
-  if (kept_slot != no_slot && &stock_of(kept_slot) == &stock)
-    return std::exchange(kept_slot, no_slot);
-  auto& free_list = stock.free_list;
-  std::uint64_t head = free_list.load();
-  while (index_of(head) != 0) {
-    const std::uint32_t index = index_of(head) - 1;
+std::uint32_t pop(FreeList& list) {
+  Top top = list.top.load();
+  while (top.first_plus_one != 0) {
+    const std::uint32_t index = top.first_plus_one - 1;
     prefetch(&slot_at(index));  // Whichever core ran its last callback has it.
     const std::uint32_t next = slot_at(index).next_free.load(std::memory_order_relaxed);
-    if (free_list.compare_exchange_weak(head, pack((head >> 32) + 1, next))) return index;
+    if (list.top.compare_exchange_weak(top, {top.changes + 1U, next, top.depth - 1U})) return index;
   }
-  return make_slot(stock);
+  return no_slot;
+}
+
+void push(FreeList& list, std::uint32_t index) {
+  Top top = list.top.load();
+  do {
+    slot_at(index).next_free.store(top.first_plus_one, std::memory_order_relaxed);
+  } while (!list.top.compare_exchange_weak(top, {top.changes + 1U, index + 1, top.depth + 1U}));
+}
+
+std::uint32_t take_slot(Stock& stock) {
+  std::uint32_t index = pop(stock.own_shelf());
+  if (index == no_slot) index = pop(stock.others);
+  if (index == no_slot) index = make_slot(stock);
+  for (auto* shelf = stock.shelves.begin(); index == no_slot && shelf != stock.shelves.end();)
+    index = pop(*shelf++);
+  return index;
+}
+
+bool has_room(const Stock& stock) {
+  const auto has_any = [](const FreeList& list) { return list.top.load().first_plus_one != 0; };
+  return stock.next_new.load() < stock.end || has_any(stock.others) ||
+         std::ranges::any_of(stock.shelves, has_any);
 }
 
 Operation* construct(Operation::Kind kind, Stock& stock) {
@@ -103,24 +145,6 @@ Operation* construct(Operation::Kind kind, Stock& stock) {
   operation->id = pack(++slot.uses, index);
   operation->kind = kind;
   return operation;
-}
-
-/// Returns its slot, unless that is used up.
-std::uint32_t destroy(Operation& operation) {
-  const std::uint64_t id = operation.id;
-  operation.~Operation();
-  return id >> 32 == UINT32_MAX ? no_slot : index_of(id);
-}
-
-void free_slot(std::uint32_t index) {
-  if (index == no_slot) return;
-  detail::hand_over_at(&slot_at(index));
-  auto& free_list = stock_of(index).free_list;
-  std::uint64_t head = free_list.load();
-  do {
-    slot_at(index).next_free.store(index_of(head), std::memory_order_relaxed);
-  } while (!free_list.compare_exchange_weak(head, pack((head >> 32) + 1, index + 1)));
-  if (!waiting_for_room.empty() && &stock_of(index) == &programs) waiting_for_room.take().run_all();
 }
 
 }  // namespace
@@ -135,21 +159,23 @@ Operation* Operation::allocate_beyond_limit(Kind kind) {
 
 void Operation::on_room(Job& job) {
   waiting_for_room.push(Batch(&job));
-  if (index_of(programs.free_list.load()) != 0 || programs.next_new.load() < programs.end)
-    waiting_for_room.take().run_all();
+  if (has_room(programs)) waiting_for_room.take().run_all();
 }
 
-void Operation::recycle() { free_slot(destroy(*this)); }
-
-KeptSlot::KeptSlot(Operation& finished) {
-  const std::uint32_t index = destroy(finished);
-  // Near the limit, another thread's post could be refused for want of it.
-  const bool are_scarce =
-      programs.next_new.load(std::memory_order_relaxed) > max_pending_operations / 2;
-  free_slot(are_scarce ? index : std::exchange(kept_slot, index));
+void Operation::recycle() {
+  const std::uint32_t index = index_of(id);
+  const bool is_used_up = id >> 32 == UINT32_MAX;
+  this->~Operation();
+  if (is_used_up) return;
+  detail::hand_over_at(&slot_at(index));
+  Stock& stock = stock_of(index);
+  FreeList& shelf = stock.own_shelf();
+  // Once a stock is all made, one list lets no free slot slip past a search.
+  const bool may_stay = shelf.top.load().depth < slots_on_a_shelf &&
+                        stock.next_new.load(std::memory_order_relaxed) < stock.end;
+  push(may_stay ? shelf : stock.others, index);
+  if (!waiting_for_room.empty() && &stock == &programs) waiting_for_room.take().run_all();
 }
-
-KeptSlot::~KeptSlot() { free_slot(std::exchange(kept_slot, no_slot)); }
 
 const void* Operation::claimant_of(std::uint64_t id) {
   const Slot* const slot = slot_of(id);

@@ -91,7 +91,7 @@ void Lookahead::Frames::step() {
   const auto find_send = [this](Sighting& message) {
     if (message.confirmed_id == 0) return message.receives.prefetch_entry(0);
     const Operation* const send = lookahead_.ledger_.find(message.confirmed_id);
-    if (send == nullptr || send->queue == nullptr) return;
+    if (send == nullptr || send->kind != Operation::Kind::send || send->queue == nullptr) return;
     prefetch(send->queue);
     if (send->bundle != nullptr) return;
     message.operation = send;
@@ -149,7 +149,7 @@ void Lookahead::Members::step() {
   };
   const auto find_entry = [this](Sighting& message) {
     const Operation& member = *message.operation;
-    if (member.queue != nullptr) prefetch(member.queue);
+    if (member.kind == Operation::Kind::send && member.queue != nullptr) prefetch(member.queue);
     if (member.bucket != nullptr) prefetch(member.bucket);
     lookahead_.find_chain(message);
     prefetch_neighbours(member);

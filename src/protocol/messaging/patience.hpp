@@ -40,6 +40,8 @@ class Patience {
   }
   /// A message has found its receive waiting.
   void note_arrival(Time now) {
+    // A store takes the line from every poster's cache, so one stands for all of a turn.
+    if (now <= arrived_at_.load(relaxed) && latest_.load(relaxed) != Event::last_confirm) return;
     arrived_at_.store(now, relaxed);
     latest_.store(Event::arrival, relaxed);
   }
