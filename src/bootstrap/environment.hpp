@@ -38,6 +38,11 @@ std::string launchers_variable(const char* name);
 Rank count_founders(Rank size);
 
 /// LANDFALL_SHARDS, which no option stands for. 0 if it is not set.
+///
+/// Over 1, it keeps the engine split among so many shards. That gains a test their paths on a small
+/// or quiet rank, and a measurement a fixed number. It is off because a loaded rank splits by
+/// itself, and a quiet one would pay a wake-up for each message. 1 turns shards off, to compare.
+/// See journal/shards.md.
 std::uint32_t shards_from_environment();
 
 /// For a launcher, whose other variables may be valid only on the ranks' hosts.

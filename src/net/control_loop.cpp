@@ -5,7 +5,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <cfenv>
 #include <ctime>
 #include <limits>
 
@@ -101,7 +100,7 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
       health_(setup.config, network_, shared_, setup.roster, watchdog_,
               [this](HealthLoop::EngineNotice notice) { post_notice(std::move(notice)); }),
       shard_loops_({engine_, queue_, network_, movers_, usage_, crowding_, watchdog_, mailbox_,
-                    [this] { wake(); },
+                    getpriority(PRIO_PROCESS, 0), [this] { wake(); },
                     [this](Function<void(Engine&)> notice) { post_notice(std::move(notice)); }},
                    slice_boxes_),
       nice_(getpriority(PRIO_PROCESS, 0)),
@@ -249,6 +248,7 @@ bool ControlLoop::take_turn(std::span<const epoll_event> events) {
       engine_.handle_socket(event.data.u64, is_readable(event));
     }
   }
+  shard_loops_.cover_for_late_shards();
   cover_for_late_workers();
   const bool busy = engine_.end_turn();
   // A stream keeps a core busy whoever serves it, and each move to another costs it its cache.
@@ -299,12 +299,9 @@ bool ControlLoop::fall_asleep() {
 LeaderFollowers::Outcome ControlLoop::take_turn_on_worker(int most_turns) {
   // Only one thread at a time can be stood in for.
   if (!should_serve() || !shared_.copy_watch.is_calm()) return {.needs_control_thread = true};
-  // The program may trap on its own arithmetic, or read the flags that it raises.
-  std::fenv_t workers_arithmetic;
-  std::feholdexcept(&workers_arithmetic);
+  const ProgramsArithmetic set_aside;
   const absl::Cleanup restore = [&, outer = std::exchange(this_threads_loop_, this)] {
     this_threads_loop_ = outer;
-    std::fesetenv(&workers_arithmetic);
   };
   is_on_worker_ = true;
   try {
@@ -388,6 +385,7 @@ void ControlLoop::run_after_end() {
 void ControlLoop::deliver(Batch batch) {
   if (ended_) return delivered_after_end_.append(std::move(batch));
   const bool is_lone = std::exchange(has_just_woken_, false) && batch.size() <= 2;
+  shard_loops_.add_visits(batch);
   hand_out(std::move(batch), queue_);
   if (is_lone) give_way();
 }

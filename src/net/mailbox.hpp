@@ -127,16 +127,16 @@ class Mailbox {
            state_.compare_exchange_strong(state,
                                           jobs_may_wait ? State::sound_asleep : State::asleep);
   }
-  /// Sleeps through any posts, unless one comes with an `end_pause`.
-  void pause(std::chrono::nanoseconds longest) {
+  /// Sleeps through any posts, unless one comes with an `end_pause`. False then.
+  bool pause(std::chrono::nanoseconds longest) {
     const std::int64_t end = (std::chrono::steady_clock::now() + longest).time_since_epoch() /
                              std::chrono::nanoseconds(1);
     const timespec deadline{.tv_sec = end / std::nano::den, .tv_nsec = end % std::nano::den};
     pausing_until_.store(os::ElapsedClock::now() + longest, std::memory_order_relaxed);
-    sem_clockwait(&pause_ended_, CLOCK_MONOTONIC, &deadline);
-    while (sem_trywait(&pause_ended_) == 0) {
-    }
+    bool was_ended = sem_clockwait(&pause_ended_, CLOCK_MONOTONIC, &deadline) == 0;
+    while (sem_trywait(&pause_ended_) == 0) was_ended = true;
     pausing_until_.store({}, std::memory_order_relaxed);
+    return !was_ended;
   }
   void wake_up() { state_.store(State::awake); }
   void end() { state_.store(State::ended); }

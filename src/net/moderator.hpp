@@ -31,11 +31,15 @@ class Moderator {
 
   /// After a turn that served this many sockets. Zero if the thread should wait for them instead.
   [[nodiscard]] protocol::Duration pause(std::size_t sockets, unsigned workers) const {
-    if (lasted_ < shortest_backlog) return {};
-    const auto tasks = std::min<std::size_t>(backlog_, longest_pause / least_per_task);
     const auto enough = std::max<protocol::Duration>(
         work_per_fixed_cost * (1 + sockets) / (workers > 0 ? workers : 4), longest_pause / 2);
-    return std::min<protocol::Duration>({per_task_ * tasks, lasted_ / 8, enough, longest_pause});
+    return std::min(pause_of_a_shard(), enough);
+  }
+  /// Each shard has the fixed costs again, so for them no pause is long enough.
+  [[nodiscard]] protocol::Duration pause_of_a_shard() const {
+    if (lasted_ < shortest_backlog) return {};
+    const auto tasks = std::min<std::size_t>(backlog_, longest_pause / least_per_task);
+    return std::min<protocol::Duration>({per_task_ * tasks, lasted_ / 8, longest_pause});
   }
 
   void note_backlog_after_pause(std::size_t backlog, protocol::Time now) {

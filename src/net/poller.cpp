@@ -51,6 +51,18 @@ bool Poller::has_events() const {
   return poll(&watched, 1, 0) > 0;
 }
 
+std::vector<epoll_event> Poller::peek() {
+  if (!has_events()) return {};
+  std::vector<epoll_event> events(events_.size());
+  const int count = epoll_wait(epoll_.get(), events.data(), static_cast<int>(events.size()), 0);
+  events.resize(std::max(count, 0));
+  // A wake-up is reported only once.
+  if (std::erase_if(events, [](const epoll_event& event) { return event.data.u64 == no_socket; }) >
+      0)
+    wake();
+  return events;
+}
+
 /// A timer that is set too early is left alone: a spare wake-up costs less than moving it each
 /// turn.
 void Poller::wake_by(protocol::Time deadline, protocol::Time now) {

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <span>
+#include <vector>
 
 #include "os/descriptor.hpp"
 #include "protocol/base/host.hpp"
@@ -40,6 +41,8 @@ class Poller {
   /// `signals`, if given, is the thread's signal mask while it sleeps.
   std::span<const epoll_event> wait_for(std::chrono::milliseconds limit,
                                         const sigset_t* signals = nullptr);
+  /// For another thread than the one that waits, which is still told of the same events.
+  std::vector<epoll_event> peek();
 
  private:
   os::Descriptor epoll_;

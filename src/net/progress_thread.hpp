@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cfenv>
 #include <csignal>
 
 #include "landfall/function.hpp"
@@ -30,6 +31,19 @@ void abort_on_exception(const auto& work) noexcept {
 sigset_t block_signals();
 /// Whether the calling thread gets its core back as soon as a progress thread of that nice value.
 bool runs_as_promptly_as(int nice);
+
+/// For a turn on a worker. The program may trap on its own arithmetic, or read the flags that it
+/// raises.
+class ProgramsArithmetic {
+ public:
+  ProgramsArithmetic() { std::feholdexcept(&saved_); }
+  ProgramsArithmetic(const ProgramsArithmetic&) = delete;
+  ProgramsArithmetic& operator=(const ProgramsArithmetic&) = delete;
+  ~ProgramsArithmetic() { std::fesetenv(&saved_); }
+
+ private:
+  std::fenv_t saved_{};
+};
 
 /// Starts a thread that is deaf to signals, traps on no arithmetic, and may use all of the rank's
 /// cores. An exception from `body` aborts the process.

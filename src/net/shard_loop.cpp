@@ -12,6 +12,24 @@ namespace landfall::net {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+/// From the start of a turn to that of the next, so that nothing stays unread for longer.
+constexpr protocol::Duration longest_round = 1ms;
+/// A shard with such turns needs much of a core, although the workers may have no backlog.
+constexpr protocol::Duration long_turn = 200us;
+/// Workers have this long to come before the thread takes a turn.
+constexpr protocol::Duration wait_for_a_visit = 120us;
+/// The thread sleeps this long at a time while a worker's turn outlasts its round.
+constexpr protocol::Duration look_at_a_long_turn = 500us;
+/// A worker goes on with the next turn rather than leave for so short a pause.
+constexpr protocol::Duration least_pause = wait_for_a_visit;
+/// The program may need each of its workers for a step.
+constexpr protocol::Duration longest_stay = 4ms;
+constexpr protocol::Duration longest_neglect = 10ms;
+
+}  // namespace
+
 ShardLoop::ShardLoop(ShardLoops& group, protocol::ShardIndex index)
     : group_(group),
       index_(index),
@@ -33,34 +51,102 @@ void ShardLoop::run() {
   const protocol::Shards::Scope scope(index_);
   for (bool may_sleep = false;;) {
     const protocol::Time idle_since = os::ElapsedClock::now();
-    if (pause_ != 0ns) mailbox_.pause(pause_);
     const auto events = poller_.wait(may_sleep);
     if (!sit_down()) break;
+    Next next;
     try {
-      may_sleep = take_turn(events, idle_since);
+      next = take_turn(events, idle_since);
+      may_sleep = !next.is_under_load && fall_asleep();
       get_up();
     } catch (const protocol::CopyWatch::Displaced& displaced) {
       group_.note_return(index_, *displaced.operation);
       may_sleep = false;
     }
+    if (next.is_under_load) rest_until(next.at);
   }
   group_.node_.usage.withdraw();
 }
 
-bool ShardLoop::sit_down() {
-  for (;;) {
-    seat_.wait(Seat::recalled);
-
-    const bool gives_way = group_.is_node_wanted();
-    Seat seat = Seat::free;
-    if (!seat_.compare_exchange_strong(seat, gives_way ? Seat::recalled : Seat::in_turn)) {
-      if (seat == Seat::ended) return false;
-    } else if (gives_way) {
-      group_.call_node();
-    } else {
-      return true;
-    }
+void ShardLoop::rest_until(protocol::Time next) {
+  protocol::Time now = os::ElapsedClock::now();
+  if (!group_.offers_turns()) {
+    if (next > now) mailbox_.pause(next - now);
+    return;
   }
+  offer(next, now);
+  ShardOffers& offers = *group_.offers_;
+  for (;; now = os::ElapsedClock::now()) {
+    const protocol::Time until = offered_until_;
+    if (now >= until && offers.take_back(index_)) return;
+    const bool is_needed = !mailbox_.pause(now < until ? until - now : look_at_a_long_turn);
+    if (is_needed) return offers.insist(index_);
+  }
+}
+
+void ShardLoop::offer(protocol::Time next, protocol::Time now) {
+  ShardOffers& offers = *group_.offers_;
+  const bool has_visitors = offers.has_visitors(now);
+  offered_until_ = has_visitors ? std::max(next, now + wait_for_a_visit) : next;
+  const protocol::Time due = next - wait_for_a_visit;
+  // Workers that are idle, or that run callbacks first, have already had the other visits.
+  std::unique_lock calls(calling_, std::defer_lock);
+  if (has_visitors && due <= now) std::ignore = calls.try_lock();
+  offers.offer(index_, due);
+  if (calls) group_.node_.queue.push(Batch(offers.make_visit()));
+}
+
+void ShardLoop::serve_on_worker() {
+  ShardOffers& offers = *group_.offers_;
+  if (!runs_as_promptly_as(group_.node_.nice)) offers.end();
+  const ProgramsArithmetic set_aside;
+  const protocol::Shards::Scope scope(index_);
+  this_threads_ = this;
+  is_on_worker_ = true;
+  const protocol::Time came_at = os::ElapsedClock::now();
+  const std::size_t turns_before = turns_;
+  protocol::Time now = came_at;
+  Next next{.is_under_load = !offers.has_ended(), .at = now};
+  try {
+    // A shard that needs a whole core keeps this one for a while, and with it its cache.
+    while (next.is_under_load && next.at <= now + least_pause && now < came_at + longest_stay &&
+           !offers.is_wanted_back(index_) && try_to_sit_down()) {
+      offered_until_ = now + longest_round;
+      next = take_turn(poller_.wait(false), now);
+      get_up();
+      now = os::ElapsedClock::now();
+    }
+  } catch (const protocol::CopyWatch::Displaced& displaced) {
+    group_.note_return(index_, *displaced.operation);
+    next = {};
+  }
+  this_threads_ = nullptr;
+  is_on_worker_ = false;
+  if (!next.is_under_load) {
+    mailbox_.end_pause();
+    offers.hand_back(index_);
+  } else if (turns_ == turns_before) {
+    offers.offer(index_, now + least_pause);  // The node has it, and the thread's time stands.
+  } else {
+    offer(next.at, now);
+  }
+}
+
+bool ShardLoop::sit_down() {
+  do {
+    seat_.wait(Seat::recalled);
+    if (try_to_sit_down()) return true;
+  } while (seat_ != Seat::ended);
+  return false;
+}
+
+bool ShardLoop::try_to_sit_down() {
+  if (seat_ != Seat::free) return false;
+  const bool gives_way = group_.is_node_wanted();
+  Seat seat = Seat::free;
+  if (!seat_.compare_exchange_strong(seat, gives_way ? Seat::recalled : Seat::in_turn))
+    return false;
+  if (gives_way) group_.call_node();
+  return !gives_way;
 }
 
 void ShardLoop::get_up() {
@@ -73,13 +159,14 @@ void ShardLoop::get_up() {
   sem_post(&has_got_up_);
 }
 
-bool ShardLoop::take_turn(std::span<const epoll_event> events, protocol::Time idle_since) {
+ShardLoop::Next ShardLoop::take_turn(std::span<const epoll_event> events,
+                                     protocol::Time idle_since) {
   protocol::Engine& engine = group_.node_.engine;
   const ReadyQueue& queue = group_.node_.queue;
   const memory::GuardedTurn turn;
   memory_shortage::keep_handler();
   mailbox_.wake_up();
-  const bool has_paused = std::exchange(pause_, 0ns) != 0ns;
+  const bool has_paused = has_paused_;
   if (has_paused) engine.links().expect_a_group();
   engine.begin_turn();
   const protocol::Time now = engine.wall_time();
@@ -92,27 +179,34 @@ bool ShardLoop::take_turn(std::span<const epoll_event> events, protocol::Time id
   }
   const bool is_busy = engine.end_turn();
   group_.finish_turn();
-  if (is_busy) return false;
 
   // As `ControlLoop::gather`.
+  const protocol::Time ended = os::ElapsedClock::now();
   moderator_.note_backlog(queue.backlog(), now);
-  const protocol::Duration pause = moderator_.pause(events.size(), queue.worker_count());
+  const protocol::Duration pause = moderator_.pause_of_a_shard();
   group_.node_.crowding.note_pause(pause, /*is_taken=*/false, now);
-  if (pause != 0ns && !mailbox_.is_hurried(now) &&
-      (has_paused ? !events.empty() : now - idle_since <= 200us)) {
-    pause_ = pause;
-    return false;
-  }
+  has_paused_ = pause != 0ns && !is_busy && !mailbox_.is_hurried(now) &&
+                (has_paused ? !events.empty() : now - idle_since <= 200us);
+  is_under_load_ = has_paused_ || is_busy || ended - now >= long_turn;
+  return {is_under_load_, has_paused_ ? std::min(ended + pause, now + longest_round) : ended};
+}
+
+bool ShardLoop::fall_asleep() {
+  const protocol::Engine& engine = group_.node_.engine;
   if (!mailbox_.fall_asleep(!engine.could_use_a_receive())) return false;
-  poller_.wake_by(engine.deadline(), now);
+  poller_.wake_by(engine.deadline(), engine.wall_time());
   return true;
 }
 
 void ShardLoop::abandon_turn() {
   this_threads_ = nullptr;
   is_abandoned_ = true;
+  has_lost_its_thread_ = !is_on_worker_;
+  const std::shared_ptr<ShardOffers> offers = is_on_worker_ ? group_.offers_ : nullptr;
+  const protocol::ShardIndex index = index_;
   group_.shards_.call_node();
   get_up();
+  if (offers) offers->hand_back(index);
 }
 
 void ShardLoop::lend() {
@@ -139,13 +233,19 @@ bool ShardLoop::await_recall(std::chrono::steady_clock::time_point limit) {
   return !is_awaited_ && seat_ == Seat::recalled;
 }
 
+std::vector<epoll_event> ShardLoop::neglected_events(protocol::Time now) {
+  if (std::exchange(turns_seen_, turns_) != turns_) turn_seen_at_ = now;
+  return now - turn_seen_at_ < longest_neglect ? std::vector<epoll_event>() : poller_.peek();
+}
+
 void ShardLoop::stop() {
   if (!thread_.joinable()) return;
   seat_ = Seat::ended;
   seat_.notify_one();
   mailbox_.end_pause();
   poller_.wake();
-  is_abandoned_ ? thread_.detach() : thread_.join();
+  has_lost_its_thread_ ? thread_.detach() : thread_.join();
+  const std::lock_guard last_call(calling_);
 }
 
 }  // namespace landfall::net

@@ -15,6 +15,10 @@ ShardLoops::ShardLoops(Node node, SliceBoxes& boxes)
     : node_(std::move(node)), shards_(node_.engine.shards()), boxes_(boxes) {}
 
 bool ShardLoops::start() try {
+  if (!offers_) {
+    offers_ = std::make_shared<ShardOffers>(
+        shards_.count(), [this](ShardIndex shard) { loops_[shard - 1].serve_on_worker(); });
+  }
   for (ShardIndex shard = 1; shard <= shards_.count(); ++shard) {
     node_.network.make_poller(node_.engine.config().loop_of_shard(shard));
     if (shard > loops_.size()) loops_.emplace_back(*this, shard);
@@ -32,6 +36,16 @@ void ShardLoops::stop() {
 bool ShardLoops::is_own_thread() const {
   const ShardLoop* const own = ShardLoop::of_this_thread();
   return own != nullptr && own->is_of(*this);
+}
+
+/// A lone worker's callbacks would wait for each turn, which its thread can take meanwhile.
+bool ShardLoops::offers_turns() const {
+  return node_.queue.worker_count() > 1 && !offers_->has_ended();
+}
+
+void ShardLoops::add_visits(Batch& jobs) {
+  if (is_own_thread() && ShardLoop::of_this_thread()->is_under_load() && offers_turns())
+    offers_->add_visits(jobs);
 }
 
 bool ShardLoops::post(Operation* operation, Rank peer, bool can_wait) {
@@ -130,6 +144,14 @@ void ShardLoops::note_return(ShardIndex shard, Operation& held) {
     engine.handle_copied(held);
     shards_.copy_watch(shard).calm_down();
   });
+}
+
+void ShardLoops::cover_for_late_shards() {
+  if (!shards_.is_split()) return;
+  for (ShardLoop& loop : loops_) {
+    for (const epoll_event& event : loop.neglected_events(node_.engine.wall_time()))
+      node_.engine.links().handle_socket(event.data.u64, is_readable(event));
+  }
 }
 
 bool ShardLoops::lend(bool is_busy) {

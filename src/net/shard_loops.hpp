@@ -5,6 +5,7 @@
 
 #include "net/movers.hpp"
 #include "net/shard_loop.hpp"
+#include "net/shard_offers.hpp"
 
 namespace landfall::protocol {
 class Engine;
@@ -25,6 +26,7 @@ class ShardLoops {
     Crowding& crowding;
     Watchdog& watchdog;
     Mailbox& mailbox;
+    int nice;  ///< Of the progress threads.
     Function<void()> wake;
     Function<void(Function<void(protocol::Engine&)>)> post_notice;
   };
@@ -45,11 +47,17 @@ class ShardLoops {
   /// The same for a mover's notice, which wakes nobody until `wake_for_notices`.
   bool add_notice(Job* notice, Rank peer);
   void wake_for_notices();
+  /// Whether the caller is a shard's thread, or a worker inside a shard's turn.
   [[nodiscard]] bool is_own_thread() const;
+  /// For completions on their way to the ready queue.
+  void add_visits(Batch& jobs);
 
   // For whoever takes the node's turns.
   /// Before each. It waits for the turns that shards are in, or takes those over.
   void recall();
+  /// Inside each. A shard that waits for a core may find itself recalled whenever it gets one, so
+  /// the node reads for those that have had no turn of late.
+  void cover_for_late_shards();
   /// After each. Returns whether the next is due at once, given whether it `is_busy`.
   bool lend(bool is_busy);
 
@@ -67,12 +75,14 @@ class ShardLoops {
   /// Unlike its mailbox, its poller remembers a call that comes just before it sleeps.
   void call_node() { node_.network.poller(protocol::control_loop).wake(); }
   void finish_turn();
+  [[nodiscard]] bool offers_turns() const;
   /// From the copy in which it was displaced.
   void note_return(protocol::ShardIndex shard, protocol::Operation& held);
 
   Node node_;
   protocol::Shards& shards_;
   SliceBoxes& boxes_;
+  std::shared_ptr<ShardOffers> offers_;  ///< Its visits may outlive the node.
   std::deque<ShardLoop> loops_;
   std::uint32_t shortages_seen_ = 0;  ///< When they were last lent.
 

@@ -24,6 +24,8 @@ class Balancer {
   bool review(Time now);
   /// The engine had to be merged for some other reason.
   void note_merge(Time now);
+  /// The likely cause of the last merge is gone.
+  void end_rest() { not_before_ = {}; }
   [[nodiscard]] std::span<const ShardIndex> owners() const { return owners_; }
 
  private:

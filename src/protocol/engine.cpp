@@ -20,7 +20,9 @@ void Engine::begin_turn() {
   // A shard's clock goes on from the node's, which is therefore never behind it.
   if (shards_.are_lent()) *clock_ = clock_.of_node();
   clock_->advance(host_.clock());
-  copies_.set_streaming(links_.has_served_a_stream());
+  // After a shard's pause, records also wait for their workers for longer than a cache keeps them.
+  copies_.set_streaming(links_.has_served_a_stream() ||
+                        (shards_.are_lent() && links_.expects_a_group()));
   links_.begin_turn();
   if (!shards_.are_lent()) shared_.turn_began.store(wall_time(), std::memory_order_relaxed);
 }
@@ -64,6 +66,7 @@ bool Engine::lend_shards(bool has_posts_left) {
   constexpr unsigned most_turns_without_lending = 16;
   if (shards_.count() == 0) return false;
   balancer_.note_turn(host_.clock() - wall_time());
+  if (standing().take_news_of_room()) balancer_.end_rest();
   const bool has_new_owners = balancer_.review(wall_time());
   if (!shards_.are_wanted() && !shards_.is_split()) return false;
 

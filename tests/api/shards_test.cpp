@@ -2,15 +2,14 @@
 // with shards.
 
 #include <gmock/gmock.h>
-#include <pthread.h>
 
 #include <array>
 #include <atomic>
-#include <cstdlib>
 #include <deque>
 #include <set>
 #include <thread>
 
+#include "tests/support/forced_shards.hpp"
 #include "tests/support/nodes.hpp"
 #include "tests/support/transfer.hpp"
 
@@ -20,19 +19,6 @@ namespace {
 constexpr Rank hub = 0;
 constexpr Rank spokes = 4;
 constexpr Tag tag = 7;
-
-// NOLINTBEGIN(concurrency-mt-unsafe): no node is running
-struct ForcedShards {
-  explicit ForcedShards(const char* count) { setenv("LANDFALL_SHARDS", count, 1); }
-  ~ForcedShards() { unsetenv("LANDFALL_SHARDS"); }
-};
-// NOLINTEND(concurrency-mt-unsafe)
-
-bool is_shards_thread() {
-  std::array<char, 16> name{};
-  pthread_getname_np(pthread_self(), name.data(), name.size());
-  return std::string_view(name.data()) == "lf-shard";
-}
 
 class Shards : public testing::Test {
  protected:
@@ -49,7 +35,7 @@ class Shards : public testing::Test {
   void note(Rank source, std::uint32_t number) {
     EXPECT_FALSE(is_in_a_callback_.exchange(true, std::memory_order_relaxed));
     if (number == next_[source]) ++next_[source];
-    if (is_shards_thread()) threads_.insert(std::this_thread::get_id());
+    if (is_on_thread("lf-shard")) threads_.insert(std::this_thread::get_id());
     if (number % 16 == 0) std::this_thread::yield();
     is_in_a_callback_.store(false, std::memory_order_relaxed);
   }

@@ -9,6 +9,9 @@ target_link_options(cluster_tests PRIVATE
 # true_success_test.cpp makes a rank seem loaded, and slow_record_test.cpp delays new threads.
 target_link_options(cluster_tests PRIVATE
   "LINKER:--wrap=_ZN8landfall2os19cpu_time_of_processEv,--wrap=pthread_create")
+# shard_turns_test.cpp holds up shards and the control thread.
+target_link_options(cluster_tests PRIVATE
+  "LINKER:--wrap=epoll_pwait,--wrap=eventfd_write,--wrap=timerfd_settime")
 
 # Hundreds of busy processes on two cores would starve any test beside them. Each round of
 # ManyAtOnce waits for many threads in turn, so under a sanitizer it needs free cores to be in time.

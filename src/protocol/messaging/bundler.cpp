@@ -7,7 +7,7 @@
 namespace landfall::protocol {
 
 BundlePlace Bundler::offer(Peer& peer, Operation& send) {
-  if (context_.shards.is_split()) return {};
+  if (context_.shards.is_split() || context_.shards.are_wanted()) return {};
   load_.note_message(send.size, context_.wall_time());
   if (open_ != nullptr ? !could_join(peer, send, open_->whole) : !begins_a_run(peer, send))
     return {};

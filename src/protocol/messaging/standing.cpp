@@ -16,6 +16,8 @@ using Stage = Operation::Stage;
 constexpr std::uint32_t offers_outside_budget = 16;
 /// Messages too large for a subscription, that it may keep in line behind an unfinished one.
 constexpr std::uint32_t max_oversized = 16;
+/// A subscription that empties sooner is too small to keep the workers busy through a merge.
+constexpr Duration a_while = 5ms;
 
 Standing& standing_of(const Operation& operation) {
   return *static_cast<Standing*>(operation.account.get());
@@ -295,6 +297,10 @@ void StandingReceives::release(Operation& message) {
   --standing.held_messages;
   standing.stalled_since = never;
   standing.has_warned = false;
+  if (standing.filled_at != never && standing.held_bytes <= standing.limits.bytes / 2 &&
+      standing.held_messages <= standing.limits.messages / 2 &&
+      context_.wall_time() - std::exchange(standing.filled_at, never) >= a_while)
+    has_news_of_room_ = true;
   handle_room(standing);
 }
 
@@ -309,6 +315,7 @@ void StandingReceives::handle_room(Standing& standing) {
 
 void StandingReceives::note_no_room(Standing& standing) {
   if (standing.takes_offers || standing.held_messages == 0) return;
+  standing.filled_at = std::min(standing.filled_at, context_.wall_time());
   standing.stalled_since = std::min(standing.stalled_since, context_.wall_time());
 }
 

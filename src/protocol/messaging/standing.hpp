@@ -47,6 +47,7 @@ struct Standing {
   bool saves_room = false;
   /// Since when a subscription has held messages, kept others waiting, and had none released.
   Time stalled_since = never;
+  Time filled_at = never;  ///< When it first had no room, since it was last half empty.
   bool has_warned = false;
   std::unique_ptr<Want> want{};
   Reservation reservation{};
@@ -88,6 +89,9 @@ class StandingReceives {
   void ask_again_for(const Key& tag);
   /// Each tick also looks for room that appeared unannounced, as in the budget.
   void take_turn(bool is_tick);
+  /// Whether a subscription that was full for a while has become half empty since the last call.
+  /// Only the node can feed a full one, so until then shards were of no use.
+  bool take_news_of_room() { return std::exchange(has_news_of_room_, false); }
   [[nodiscard]] bool empty() const { return all_.empty(); }
   [[nodiscard]] bool awaits_posts() const { return !awaiting_posts_.empty(); }
 
@@ -130,6 +134,7 @@ class StandingReceives {
   List<Standing, &Standing::to_feed> to_feed_;
   List<Standing, &Standing::to_feed> awaiting_posts_;
   bool is_feeding_ = false;
+  bool has_news_of_room_ = false;
 };
 
 }  // namespace landfall::protocol

@@ -38,6 +38,7 @@ class Links {
   /// The next turn follows a pause, or is behind. It reads all that has gathered, since a second
   /// turn for the rest would write to each peer again.
   void expect_a_group() { turn_->expects_a_group = true; }
+  [[nodiscard]] bool expects_a_group() const { return turn_->expects_a_group; }
   void begin_turn() {
     turn_->is_group = std::exchange(turn_->expects_a_group, false);
     turn_->bytes_read = 0;
