@@ -18,6 +18,9 @@ namespace {
 constexpr protocol::Duration longest_round = 1ms;
 /// A shard with such turns needs much of a core, although the workers may have no backlog.
 constexpr protocol::Duration long_turn = 200us;
+/// From when a turn was due to its end. A thread beside a worker cannot keep that up.
+constexpr protocol::Duration strained_turn = longest_round / 2;
+constexpr protocol::Duration memory_of_strain = 20ms;
 /// Workers have this long to come before the thread takes a turn.
 constexpr protocol::Duration wait_for_a_visit = 120us;
 /// The thread sleeps this long at a time while a worker's turn outlasts its round.
@@ -69,17 +72,25 @@ void ShardLoop::run() {
 
 void ShardLoop::rest_until(protocol::Time next) {
   protocol::Time now = os::ElapsedClock::now();
-  if (!group_.offers_turns()) {
+  if (now >= strained_until_ || !group_.offers_turns()) {
     if (next > now) mailbox_.pause(next - now);
     return;
   }
   offer(next, now);
   ShardOffers& offers = *group_.offers_;
-  for (;; now = os::ElapsedClock::now()) {
+  for (protocol::Time called_for{};; now = os::ElapsedClock::now()) {
     const protocol::Time until = offered_until_;
     if (now >= until && offers.take_back(index_)) return;
-    const bool is_needed = !mailbox_.pause(now < until ? until - now : look_at_a_long_turn);
-    if (is_needed) return offers.insist(index_);
+    protocol::Time wake_at = now < until ? until : now + look_at_a_long_turn;
+    if (now < until && called_for != until && offers.are_visits_prompt()) {
+      if (now < until - wait_for_a_visit) {
+        wake_at = until - wait_for_a_visit;
+      } else {
+        called_for = until;
+        group_.node_.queue.push(Batch(offers.make_visit()));
+      }
+    }
+    if (!mailbox_.pause(wake_at - now)) return offers.insist(index_);
   }
 }
 
@@ -124,6 +135,8 @@ void ShardLoop::serve_on_worker() {
   if (!next.is_under_load) {
     mailbox_.end_pause();
     offers.hand_back(index_);
+  } else if (now >= strained_until_) {
+    offers.hand_back(index_);  // The thread takes it at the end of this round.
   } else if (turns_ == turns_before) {
     offers.offer(index_, now + least_pause);  // The node has it, and the thread's time stands.
   } else {
@@ -187,8 +200,14 @@ ShardLoop::Next ShardLoop::take_turn(std::span<const epoll_event> events,
   group_.node_.crowding.note_pause(pause, /*is_taken=*/false, now);
   has_paused_ = pause != 0ns && !is_busy && !mailbox_.is_hurried(now) &&
                 (has_paused ? !events.empty() : now - idle_since <= 200us);
-  is_under_load_ = has_paused_ || is_busy || ended - now >= long_turn;
-  return {is_under_load_, has_paused_ ? std::min(ended + pause, now + longest_round) : ended};
+  const bool was_under_load =
+      std::exchange(is_under_load_, has_paused_ || is_busy || ended - now >= long_turn);
+  if (is_under_load_ && ended - (was_under_load ? std::min(next_at_, now) : now) >= strained_turn) {
+    strained_until_ = ended + memory_of_strain;
+    group_.offers_->ask_for_visits(strained_until_);
+  }
+  next_at_ = has_paused_ ? std::min(ended + pause, now + longest_round) : ended;
+  return {is_under_load_, next_at_};
 }
 
 bool ShardLoop::fall_asleep() {

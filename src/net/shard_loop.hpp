@@ -27,8 +27,6 @@ class ShardLoop {
   [[nodiscard]] const Mailbox& mailbox() const { return mailbox_; }
   /// Inside a callback of its turn that will never return. The node then has the shard.
   void abandon_turn();
-  /// Inside a turn: whether the last one left it to be offered.
-  [[nodiscard]] bool is_under_load() const { return is_under_load_; }
   /// For a worker that has taken its offer.
   void serve_on_worker();
 
@@ -80,6 +78,8 @@ class ShardLoop {
   Moderator moderator_;
   bool has_paused_ = false;  ///< Or will have, by the next turn.
   bool is_under_load_ = false;
+  protocol::Time next_at_{};
+  protocol::Time strained_until_{};  ///< Only so long are its turns offered.
   bool is_on_worker_ = false;
   std::atomic<protocol::Time> offered_until_{};
   std::mutex calling_;  ///< Keeps the node, for one who has let go of the shard and uses the queue.

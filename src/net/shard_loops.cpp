@@ -44,7 +44,7 @@ bool ShardLoops::offers_turns() const {
 }
 
 void ShardLoops::add_visits(Batch& jobs) {
-  if (is_own_thread() && ShardLoop::of_this_thread()->is_under_load() && offers_turns())
+  if (is_own_thread() && offers_->are_visits_wanted(node_.engine.wall_time()) && offers_turns())
     offers_->add_visits(jobs);
 }
 

@@ -51,6 +51,11 @@ std::jthread count_to_hub(const Channel& spoke) {
   });
 }
 
+/// Only a shard that has long turns offers them.
+void strain_the_shard(const Message& message) {
+  if (message.header() % 128 == 0) std::this_thread::sleep_for(600us);
+}
+
 /// Each spoke keeps counting, and the hub checks their order inside its turns.
 class ShardTurns : public testing::Test {
  protected:
@@ -60,6 +65,7 @@ class ShardTurns : public testing::Test {
       on_workers_ += is_on_thread("lf-worker");
       on_shards_ += is_on_thread("lf-shard");
       on_the_node_ += is_on_thread("lf-control");
+      strain_the_shard(message);
       // Visits ride among the jobs of the ready queue.
       if (message.header() % 8 == 0) nodes_[message.source()].send(hub, tag + 1, {}, [](auto) {});
     };
@@ -165,7 +171,8 @@ TEST(ShardTurnOnAWorker, ClosesTheNodeIfACallbackExits) {
     const ForcedShards forced("2");
     BusyPool queue;
     const Node node = Node::join(options, queue);
-    const auto exit_on_a_worker = [](const Message&) {
+    const auto exit_on_a_worker = [](const Message& message) {
+      strain_the_shard(message);
       if (is_on_thread("lf-worker")) std::exit(0);  // NOLINT(concurrency-mt-unsafe): it is tested
     };
     node.subscribe(tag, {}, exit_on_a_worker, [](auto) {}, {.at_once = true});
