@@ -166,7 +166,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Rounds of verdicts](rounds-of-verdicts.md), and [only a majority](only-a-majority.md)
 - [Only the program's code needs a worker](only-the-programs-code-needs-a-worker.md), and [small adapters](small-adapters.md)
 - [Making CI steady, and the edit loop short](steady-ci.md)
-- [Measuring a fat rank](fat-rank.md), and [shards](shards.md)
+- [Measuring a fat rank](fat-rank.md), [shards](shards.md), and [shards near the roofline](shards-near-the-roofline.md)
 - [Ready queues for many cores](ready-queues.md)
 - [What the fixes of 0.6 cost](cost-of-0.6-fixes.md)
 - [Simulating whole jobs](simulating-whole-jobs.md)

@@ -95,7 +95,7 @@ Bundles stay, since one peer is served by one thread. What the slices cost a ran
   early messages take over 1/16 of the budget.
 - With three shards forced on each of its ranks, `DenseStart.OnTwoCoresLosesNobody` loses peers. My guess was that every
   turn of the node woke every shard. Now only those with work are woken, and it still failed, on a host that was itself
-  overloaded. It has not been traced. A forced engine never merges for the node's sake, and each handshake recalls it.
+  overloaded. [The shards never got a turn.](bugs/shards-02-recalled-before-each-turn.md)
 
 ## A second look
 

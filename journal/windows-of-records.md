@@ -120,7 +120,7 @@ loses a tenth unless the engine splits.** `seismic-2x16`, `cg-8x4`, `halo-8x4`, 
 
 | | Result |
 |---|---|
-| [Free operations kept for each core](patches/slots-on-shelves.patch) | 111, 111, 117 at 150 us against 120, 113, 120 with one list. The workers were not the limit, so try it again with shards |
+| Free operations kept for each core | 111, 111, 117 at 150 us against 120, 113, 120 with one list. The workers were not the limit, and [with shards it shipped](shards-near-the-roofline.md) |
 | Confirming runs of records | Not built. Making and reading all frames' headers, and handling confirmations, were about 1% of a full control thread |
 | Writing from the program's buffers | Not built. Copies and their prefetches, both ways, were 10% of that thread for 4 KiB and 13% for 32. The sender's part is mostly cache misses, which its checksum would then take |
 

@@ -725,6 +725,7 @@ names, so search the whole page too.
 - [`no_stall` let a tile wait for almost 20 s, and skipped the services](record-R68-a-stall-across-a-faults-end.md)
 - [A full early budget went unnoticed while a transfer waited for its handle](runtimes-06-swap-in-place.md)
 - [A send passed an earlier one just after shards were merged](shards-01-send-passed-a-stray.md)
+- [A shard that waited for a core never got a turn](shards-02-recalled-before-each-turn.md)
 - [A cancel of a post that had failed shifted later messages](solvers-01-cancel-after-a-refusal.md)
 - [A drain succeeded over a `SendNode`'s failed send](solvers-08-drain-and-send-node.md)
 - [Nothing reported a `SendNode`'s send that was cancelled with an earlier one](solvers-09-graphs-cancelled-send.md)

@@ -10,5 +10,5 @@ falling asleep, the control thread looked only at its posts, and not at whether 
 
 **Fix.** A shard wakes the node's poller, which remembers that.
 
-**Tests.** None. The window is a few instructions long and has no call that a test could hold, and one or two stalls in 200 rounds cannot
-be told from a busy host.
+**Test.** `QuietShards.WakeANodeThatIsOnItsWayToSleep` holds the control thread where it wakes a shard, and takes its timer
+away, so that a lost call is a hang.

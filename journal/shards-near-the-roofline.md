@@ -1,0 +1,93 @@
+# Shards near the roofline
+
+## The problem
+
+With [shards](shards.md), a [fat rank](fat-rank.md) spent 15 us of CPU on each record in and out, against a roofline of 5.1.
+Tasks of 1 ms had lost 2%, and one tag to a subscription was no faster than the best peer.
+
+Figures are thousands of records a second each way in `landfall bench fat`, and in brackets the cores outside tasks. They are
+from quiet virtual machines of 32 EPYC cores, with the variants of one build run alternately. Profiles are from `perf record -e
+cpu-clock` on 15 cores of a busy host, in CPU-us for a record in and one out, with tasks of 50 us.
+
+## Where the time went
+
+| | Before | After | Bare TCP |
+|---|---|---|---|
+| Taking and freeing operations | 1.23 | 0.41 | 0.73, in `malloc` |
+| The rest of the posts | 0.67 | 0.43 | 0.13 |
+| The ready queue: taking jobs | 1.02 | 1.20 | 0.56 |
+| The ready queue: showing them | 0.72 | 0 | |
+| Collecting posts | 0.38 | 0.18 | 0.56 |
+| Tables, operations and their prefetches | 1.7 | 1.7 | |
+| Own copies, and their prefetches | 1.02 | 0.92 | |
+| Checksums | 0.24 | 0.24 | |
+| The kernel | 3.2 | 3.7 | 5.4 |
+| The benchmark's own misses, on labels and slots | 1.5 | 1.7 | 1.6 |
+
+The second column is of the first five changes below. The host was busier then, so the kernel's row does not compare. **Bare TCP
+itself takes 6.5 to 7.6 us on the quiet machines,** so the roofline of 5.1 leaves something out: waking a neighbour costs an interrupt
+between virtual cores, and the benchmark counts its own cache misses.
+
+## Each change by itself
+
+At 50 us, three runs each, with all the others on.
+
+| Change | Without it | Verdict |
+|---|---|---|
+| All of them | 444, 470, 478 (7.1, 6.9, 6.7) | With them 447, 486, 529 (5.9, 5.8, 5.4), and about 510 in the other variants |
+| Free operations stay on a shelf for each core | 443, 472, 476 (7.1, 7.1, 6.8) | **Nearly all of the gain.** One list had been 2.5 us a record |
+| Each slice's box has its own trail | 486, 498, 514 (5.9, 5.8, 5.6) | Within the noise. Kept for its profile: a poster's trail led to other shards' lines |
+| The pusher shows its jobs to the workers | 498, 504, 504 (5.9, 5.8, 5.7) | The same |
+| A post holds its node by an anchor of its core, and a turn notes one arrival | 500, 503, 523 (6.0, 5.7, 5.7) | The same. Each was one line for all cores, which 192 would fill |
+| A shard takes a turn each millisecond | 508, 499, 511 (5.9, 5.7, 5.6) | Nothing here. At 1 ms, 35.2 (1.9) on another host became 36.4 (1.3), beside 36.9 (1.0) with no shards |
+| After a pause, records are written past the caches | | With it at 150 us: 224, 220, 226 (2.9, 2.8, 2.8) against 223, 214, 225 (3.1, 2.9, 2.9) |
+
+A new field had also pushed an operation's last hook into a seventh cache line, which nothing prefetched. That was 0.3 us in the
+profile, and a `static_assert` now guards it.
+
+**Why 1 ms had lost.** Each shard judged its pause by its own two sockets against all 24 workers, and so took the shortest. The rank
+made 10,000 turns a second, of 120 us each, for 35,000 records.
+
+## What lost
+
+[One patch](patches/roofline-trials.patch) has these.
+
+| Trial | Result |
+|---|---|
+| Prefetching in groups of 4 or 8, so that page walks overlap | Nothing at 50 us. `rate 1k` fell from 858, 847, 926 to 826, 833, 841 and to 713, 743, 862 |
+| Touching a send's pages at its post; prefetching 64 or 4,096 bytes of it | Nothing; nothing; 2% slower |
+| Huge pages for operations and table entries | 504, 514, 520, and 0.15 of a core at 150 us. Not kept: such a fault can stall a post while memory is compacted |
+| Writing from the program's buffers | Not built. The miss would move into the kernel: bare TCP spends 0.91 there, where our copy in and the kernel's take under that |
+| Four shards, or eight to twelve | Slower at 50 us: the second busiest is full, or turns multiply |
+
+## Workers take turns
+
+With cheaper posts, 2.4 cores stood idle at 50 us. The threads' `schedstat` showed why: a shard that shares its core with a worker
+ran 29 to 70% of the time and waited for the rest. Its peer's records then piled up, and the workers ran dry. At 150 us that made the
+p99 either 2 ms or over 50.
+
+| How a worker comes | Verdict |
+|---|---|
+| Inside a post | Not built. The poster may hold locks that callbacks and `push` need |
+| A hook in the pool, or after each callback | Not built. The first serves only our queues, and the second needs a global that outlives nodes |
+| One job when the turn is due | It waits behind the backlog, for 10 ms or more. Used where callbacks go before tasks |
+| **A job behind every 32 completions** | Chosen. A queue that is drained as fast as it is filled lets them out evenly |
+
+| Two runs; a third was starved by its host | Threads only | Every turn offered |
+|---|---|---|
+| `50us` | 479, 499 (5.8, 5.7) | 514, 528 (6.4, 6.1) |
+| The same, if a worker leaves after each turn | | 487, 496 |
+| `150us`, and its p99 in ms | 220, 216 (3.1, 3.2); 11, 94 | 215, 218 (3.6, 3.5); 3.4, 2.4 |
+| `1ms` | 36.3, 36.3 (1.3) | 35.9, 36.1 (1.5, 1.4) |
+| `tiles` | 198, 194 | 188, 177 |
+| `star-fat`, over its bound | 1.30, 1.26 | 1.23, 1.23; and 1.22, 1.21 if the thread calls a worker |
+
+So a turn on a worker costs about a fifth more, I guess for its cold caches. Only a shard whose turn was long or late is now offered.
+
+## One tag
+
+The default subscription holds 4,096 of the 8,000 records that circulate. So it is full whenever the workers are the limit, and only the
+node can feed a full one. The engine merged, and then rested for up to seconds while the workers ran dry. With a limit of 64 MiB the
+row gave 208, 212, 215 against 175, 179, 187. Now the rest ends when such a subscription is half empty: 201, 201 against 180, 184.
+
+Feeding in the shards was not built. Its early messages would sit in the shards' arenas of the allocator, beyond the one budget.
