@@ -35,7 +35,7 @@ At 50 us, three runs each, with all the others on.
 | Change | Without it | Verdict |
 |---|---|---|
 | All of them | 444, 470, 478 (7.1, 6.9, 6.7) | With them 447, 486, 529 (5.9, 5.8, 5.4), and about 510 in the other variants |
-| Free operations stay on a shelf for each core | 443, 472, 476 (7.1, 7.1, 6.8) | **Nearly all of the gain.** One list had been 2.5 us a record |
+| Free operations stay on a shelf for each core | 443, 472, 476 (7.1, 7.1, 6.8) | **Nearly all of the gain.** One list had cost about 2.5 us a record |
 | Each slice's box has its own trail | 486, 498, 514 (5.9, 5.8, 5.6) | Within the noise. Kept for its profile: a poster's trail led to other shards' lines |
 | The pusher shows its jobs to the workers | 498, 504, 504 (5.9, 5.8, 5.7) | The same |
 | A post holds its node by an anchor of its core, and a turn notes one arrival | 500, 503, 523 (6.0, 5.7, 5.7) | The same. Each was one line for all cores, which 192 would fill |
@@ -57,7 +57,7 @@ made 10,000 turns a second, of 120 us each, for 35,000 records.
 | Prefetching in groups of 4 or 8, so that page walks overlap | Nothing at 50 us. `rate 1k` fell from 858, 847, 926 to 826, 833, 841 and to 713, 743, 862 |
 | Touching a send's pages at its post; prefetching 64 or 4,096 bytes of it | Nothing; nothing; 2% slower |
 | Huge pages for operations and table entries | 504, 514, 520, and 0.15 of a core at 150 us. Not kept: such a fault can stall a post while memory is compacted |
-| Writing from the program's buffers | Not built. The miss would move into the kernel: bare TCP spends 0.91 there, where our copy in and the kernel's take under that |
+| Writing from the program's buffers | Not built. The miss would move into the kernel: bare TCP spends 0.91 there, where our copy in and the kernel's take about as much |
 | Four shards, or eight to twelve | Slower at 50 us: the second busiest is full, or turns multiply |
 
 ## Workers take turns

@@ -173,7 +173,9 @@ TEST(ShardTurnOnAWorker, ClosesTheNodeIfACallbackExits) {
     const Node node = Node::join(options, queue);
     const auto exit_on_a_worker = [](const Message& message) {
       strain_the_shard(message);
-      if (is_on_thread("lf-worker")) std::exit(0);  // NOLINT(concurrency-mt-unsafe): it is tested
+      static std::atomic<bool> is_exiting = false;  // Other shards end their turns meanwhile.
+      if (is_on_thread("lf-worker") && !is_exiting.exchange(true))
+        std::exit(0);  // NOLINT(concurrency-mt-unsafe): it is what is tested
     };
     node.subscribe(tag, {}, exit_on_a_worker, [](auto) {}, {.at_once = true});
     node.subscribe(
