@@ -47,10 +47,9 @@ Job* ShardOffers::make_visit() {
 
 void ShardOffers::add_visits(Batch& jobs) {
   constexpr std::size_t jobs_for_a_visit = 32;
-  Batch rest(std::move(jobs));
-  while (Job* const job = rest.pop()) {
-    jobs.push(job);
-    if (rest.size() % jobs_for_a_visit == 0) jobs.push(make_visit());
+  for (std::size_t left = jobs.size(); left-- > 0;) {
+    jobs.push(jobs.pop());
+    if (left % jobs_for_a_visit == 0) jobs.push(make_visit());
   }
 }
 
