@@ -76,7 +76,11 @@ void ControlLoop::post_urgent(UrgentLane& lane, Operation& operation) {
   operation.action = [](Operation& posted) {
     abort_on_exception([&] { posted.engine->post(posted); });
   };
-  const bool is_pressing = lane.post(operation, [&] { mailbox_.add(&operation); });
+  // Nobody would stand in for a turn that met a slow page here.
+  const bool may_read = is_send && operation.size <= max_urgent_bytes &&
+                        (!is_own_thread() || is_resident(slices_of(operation, 0, operation.size)));
+  const auto enqueue = [&] { mailbox_.add(&operation); };
+  const bool is_pressing = lane.post(operation, enqueue, may_read);
   if (is_send) mailbox_.note_send_to(peer);
   if (!mailbox_.note_post(can_wait && !is_pressing && paths.era() == era)) return run_after_end();
   if (is_pressing && is_grouping_) mailbox_.end_pause();

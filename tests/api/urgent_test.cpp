@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "tests/api/routes.hpp"
+#include "tests/cluster/slow_page.hpp"
 
 namespace landfall::test {
 namespace {
@@ -237,6 +238,31 @@ TEST_F(Urgent, AShortOrBadBufferFailsBothEnds) {
   EXPECT_THAT(send_one().wait(), FailedWith(ErrorCode::invalid_argument));
   EXPECT_THAT(bad.wait(), FailedWith(ErrorCode::invalid_argument));
   munmap(page, eager_size);
+}
+
+TEST_F(Urgent, ASlowPageInASendThatTheEnginePostsHoldsUpNoOtherTag) {
+  if (!open_userfaultfd()) GTEST_SKIP() << "userfaultfd is refused";
+  auto* const start = static_cast<std::byte*>(
+      mmap(nullptr, page_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  const std::span record(start, eager_size);
+  std::ranges::copy(pattern(eager_size), start);
+  const SlowPage page(start);
+  const auto received = receive_one();
+  const Transfer sent({}, [&](Bytes&, Callback callback) {
+    auto post = [this, record, callback = std::move(callback)](const Completion&) mutable {
+      sender_.send(1, tag, record, std::move(callback));
+    };
+    return sender_.receive(1, tag, MutableBuffer(), std::move(post), {.at_once = true});
+  });
+  send(receiver_, 0, tag, {});
+  page.await_touch();
+
+  const auto other = receive(nodes_[0], 1, tag, 0);
+  EXPECT_THAT(send(nodes_[1], 0, tag, {}).wait(), Succeeded());
+  page.page_in();
+  EXPECT_TRUE(received.holds(eager_size));
+  EXPECT_THAT(sent.wait(), Succeeded());
+  munmap(start, page_bytes);
 }
 
 TEST_F(Urgent, ThreadsThatPostOnOneTagKeepTheirOrderBesideAnotherSender) {

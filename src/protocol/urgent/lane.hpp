@@ -75,8 +75,9 @@ class UrgentLane {
   [[nodiscard]] bool is_urgent(ChannelId channel);
   /// Takes a send or receive on an urgent channel. `enqueue` hands it to the engine without a
   /// system call, so both know a tag's posts in one order. Returns whether the engine has a part in
-  /// getting a message across just now. If it throws, nothing was posted.
-  bool post(Operation& operation, absl::FunctionRef<void()> enqueue);
+  /// getting a message across just now. If it throws, nothing was posted. A send has no copy unless
+  /// the caller `may_read` its buffer.
+  bool post(Operation& operation, absl::FunctionRef<void()> enqueue, bool may_read = true);
   [[nodiscard]] bool has_operation(std::uint64_t id);
   /// Nothing overtakes a cancel, a revocation or a close that is on its way to the engine.
   void hold() { ++holds_; }
@@ -144,7 +145,7 @@ class UrgentLane {
     std::uint32_t last_serial = 0;
     std::uint32_t copies = 0;  ///< Pending sends that have had one.
   };
-  bool post_send(std::unique_ptr<Ticket> ticket, absl::FunctionRef<void()> enqueue);
+  bool post_send(std::unique_ptr<Ticket> ticket, absl::FunctionRef<void()> enqueue, bool may_read);
   bool post_receive(std::unique_ptr<Ticket> ticket, absl::FunctionRef<void()> enqueue);
   void note_breakage(const std::shared_ptr<Pipe>& pipe, bool is_corrupt);
 

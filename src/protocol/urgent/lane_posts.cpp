@@ -62,12 +62,12 @@ bool UrgentLane::has_operation(std::uint64_t id) {
   return by_id_.contains(id);
 }
 
-bool UrgentLane::post(Operation& operation, absl::FunctionRef<void()> enqueue) {
+bool UrgentLane::post(Operation& operation, absl::FunctionRef<void()> enqueue, bool may_read) {
   auto ticket = std::make_unique<Ticket>(*this, operation);
   operation.priority = std::numeric_limits<std::int32_t>::max();
   operation.patient = false;
   operation.is_urgent = true;
-  return ticket->is_send ? post_send(std::move(ticket), enqueue)
+  return ticket->is_send ? post_send(std::move(ticket), enqueue, may_read)
                          : post_receive(std::move(ticket), enqueue);
 }
 
@@ -86,10 +86,11 @@ bool UrgentLane::post_receive(std::unique_ptr<Ticket> ticket, absl::FunctionRef<
   return may_have_come;
 }
 
-bool UrgentLane::post_send(std::unique_ptr<Ticket> ticket, absl::FunctionRef<void()> enqueue) {
+bool UrgentLane::post_send(std::unique_ptr<Ticket> ticket, absl::FunctionRef<void()> enqueue,
+                           bool may_read) {
   Ticket& send = *ticket;
   // The copy comes first, since the send may complete at any moment after `enqueue`.
-  std::vector<std::byte> copy = copy_of(send.operation);
+  std::vector<std::byte> copy = may_read ? copy_of(send.operation) : std::vector<std::byte>();
   const AllocationScope scope(true);
   Lock lock(mutex_);
   by_id_.emplace(send.id, &send);
