@@ -7,6 +7,7 @@
 #include <semaphore>
 #include <thread>
 
+#include "landfall/ordered_queue.hpp"
 #include "tests/api/routes.hpp"
 #include "tests/cluster/slow_page.hpp"
 
@@ -59,13 +60,15 @@ std::vector<int> marks_of_urgent_sockets() {
   return marks;
 }
 
+std::string name_of_thread(const std::filesystem::path& folder) {
+  std::string name;
+  std::ifstream(folder / "comm") >> name;
+  return name;
+}
+
 long readers() {
-  return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/task"),
-                               [](const auto& thread) {
-                                 std::string name;
-                                 std::ifstream(thread.path() / "comm") >> name;
-                                 return name == "lf-urgent";
-                               });
+  return std::ranges::count(std::filesystem::directory_iterator("/proc/self/task"), "lf-urgent",
+                            name_of_thread);
 }
 
 Channel urgent_channel(const Node& node) {
@@ -363,6 +366,40 @@ TEST(UrgentChannels, RunNoCallbackOnAReaderWhateverTheQueue) {
   stopped.reset();
   EXPECT_TRUE(received.holds(eager_size));
   EXPECT_THAT(sent.wait(), Succeeded());
+}
+
+/// Runs jobs inside `push`, and first holds the reader that pushes.
+struct HoldsAReader final : ReadyQueue {
+  void push(Batch batch) noexcept override {
+    if (name_of_thread("/proc/thread-self") == "lf-urgent") {
+      has_entered = true;
+      eventually([this] { return may_leave.load(); });
+    }
+    batch.run_all();
+  }
+
+  std::atomic<bool> has_entered{false};
+  std::atomic<bool> may_leave{false};
+};
+
+TEST(UrgentChannels, LoseNoCallbackWhereAReaderRunsWhatTheEngineHasPushed) {
+  HoldsAReader inner;
+  OrderedQueue queue(inner);
+  Nodes nodes(2, {}, 1, {{1, &queue}});
+  const Channel from = urgent_channel(nodes[0]);
+  const Channel to = urgent_channel(nodes[1]);
+  // The first message is not urgent, so that no reader pushes before it is meant to.
+  const auto first = receive(nodes[1], 0, tag, 0);
+  EXPECT_THAT(send(nodes[0], 1, tag, {}).wait(), Succeeded());
+  ASSERT_TRUE(eventually([] { return marks_of_urgent_sockets().size() == 4; }));
+  auto stopped = std::make_unique<StoppedEngine>(nodes[0]);
+  const auto received = receive(to, 0, tag, eager_size);
+  const auto sent = send(from, 1, tag, pattern(eager_size));
+  EXPECT_TRUE(eventually([&] { return inner.has_entered.load(); }));
+  stopped.reset();
+  EXPECT_THAT(sent.wait(), Succeeded());
+  inner.may_leave = true;
+  EXPECT_TRUE(received.holds(eager_size));
 }
 
 }  // namespace

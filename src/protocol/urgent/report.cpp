@@ -24,11 +24,15 @@ Operation& UrgentReport::take_callback_of(Operation& receive) {
 }
 
 Function<void()> UrgentReport::job() {
-  return detail::Waking(sleeper_, [self = shared_from_this()] { self->run(); });
+  return detail::Waking(sleeper_, [self = shared_from_this(), maker = std::this_thread::get_id()] {
+    self->run(maker);
+  });
 }
 
-void UrgentReport::run() {
-  if (this_threads_ != nullptr && sleeper_ == std::thread::id()) {
+void UrgentReport::run(std::thread::id maker) {
+  // A queue may also run other pushes' jobs here, and nobody would push those again.
+  const bool is_of_this_push = maker == std::this_thread::get_id() && !is_queued_;
+  if (this_threads_ != nullptr && is_of_this_push && sleeper_ == std::thread::id()) {
     this_threads_->has_declined = true;
     return;
   }

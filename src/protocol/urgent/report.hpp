@@ -15,7 +15,7 @@ namespace landfall::protocol {
 /// start runs it.
 class UrgentReport : public std::enable_shared_from_this<UrgentReport> {
  public:
-  /// While it lives, a job that needs a worker declines to run on this thread. A queue that runs
+  /// While it lives, this thread's jobs that need a worker decline to run on it. A queue that runs
   /// callbacks inside `push` would otherwise let one close the node from a reader.
   class ReaderScope {
    public:
@@ -43,7 +43,7 @@ class UrgentReport : public std::enable_shared_from_this<UrgentReport> {
   [[nodiscard]] bool is_queued() const { return is_queued_; }
 
  private:
-  void run();
+  void run(std::thread::id maker);
 
   static inline thread_local ReaderScope* this_threads_ = nullptr;
 
