@@ -149,6 +149,7 @@ class ControlLoop final : public protocol::EngineHost {
   void declare_urgent(protocol::UrgentLane& lane, ChannelId channel);
   /// Ends the pause of whoever serves that peer, and lets none begin for a moment.
   void hurry(Rank peer);
+  void start_urgent_readers();
   void stop_urgent_readers();
 
   void serve();

@@ -1,5 +1,9 @@
 // Urgent channels on real threads. None of it exists until a channel is declared urgent.
 
+#include <fmt/format.h>
+
+#include <system_error>
+
 #include "net/control_loop.hpp"
 #include "net/progress_thread.hpp"
 #include "net/urgent_readers.hpp"
@@ -33,15 +37,21 @@ struct ControlLoop::Urgency final : protocol::UrgentHost {
 };
 
 void ControlLoop::make_urgent(ChannelId channel) {
+  bool is_left_to_the_engine = false;
   {
     const std::lock_guard lock(urgency_mutex_);
     if (!urgency_) {
       if (!may_start_readers_) return;
       auto urgency = std::make_unique<Urgency>(*this);
+      // A background worker's threads would stay in the background for good.
+      is_left_to_the_engine = !runs_as_promptly_as(nice_);
+      if (!is_left_to_the_engine) urgency->readers.start();
       engine_.usher().make_lane(*urgency);
       urgency_ = {urgency.release(), [](Urgency* own) { delete own; }};
     }
   }
+  if (is_left_to_the_engine)
+    abort_on_exception([&] { post([this](Engine&) { start_urgent_readers(); }); });
   if (!is_urgent(channel))
     abort_on_exception([&] { declare_urgent(*engine_.usher().lane(), channel); });
 }
@@ -49,6 +59,16 @@ void ControlLoop::make_urgent(ChannelId channel) {
 void ControlLoop::declare_urgent(UrgentLane& lane, ChannelId channel) {
   lane.declare(channel);
   post([channel](Engine& engine) { engine.usher().review(channel); });
+}
+
+void ControlLoop::start_urgent_readers() try {
+  const std::lock_guard lock(urgency_mutex_);
+  urgency_->readers.start();
+} catch (const std::system_error& error) {
+  engine_.log(LogLevel::warning,
+              fmt::format("urgent messages arrive no sooner than others, since their readers "
+                          "cannot be started: {}",
+                          error.what()));
 }
 
 void ControlLoop::stop_urgent_readers() {

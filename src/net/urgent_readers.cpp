@@ -1,6 +1,5 @@
 #include "net/urgent_readers.hpp"
 
-#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 
 #include "memory/guarded.hpp"
@@ -20,12 +19,13 @@ UrgentReaders::UrgentReaders(Network& network, ReadyQueue& queue, const protocol
     : queue_(queue),
       usher_(usher),
       cores_(std::move(cores)),
-      pollers_(network.make_urgent_pollers(2)) {
-  absl::Cleanup undo = [this] { stop(); };
+      pollers_(network.make_urgent_pollers(2)) {}
+
+void UrgentReaders::start() {
+  if (is_stopping_) return;
   threads_.reserve(pollers_.size());
   for (unsigned index = 0; index < pollers_.size(); ++index)
     threads_.push_back(start_spare_thread([this, index] { run(pollers_[index], index); }));
-  std::move(undo).Cancel();
 }
 
 void UrgentReaders::stop() {

@@ -19,12 +19,14 @@ class UrgentReaders {
  public:
   using Cores = std::function<std::vector<unsigned>()>;
 
-  /// They share out the `cores`, which may change. Throws if there are no descriptors or threads.
+  /// They share out the `cores`, which may change. Throws if there are no descriptors.
   UrgentReaders(Network& network, ReadyQueue& queue, const protocol::Usher& usher, Cores cores);
   UrgentReaders(const UrgentReaders&) = delete;
   UrgentReaders& operator=(const UrgentReaders&) = delete;
   ~UrgentReaders() { stop(); }
 
+  /// They get the caller's priority. Throws if there are no threads.
+  void start();
   /// Nothing is pushed once it has returned.
   void stop();
 

@@ -1,3 +1,4 @@
+#include <linux/capability.h>
 #include <netinet/in.h>
 #include <sys/mman.h>
 
@@ -351,6 +352,23 @@ TEST(UrgentChannels, AreReadyBeforeTheirFirstMessageOnceThePairHasTalked) {
   const auto received = receive(to, 0, tag, eager_size);
   send(from, 1, tag, pattern(eager_size));
   EXPECT_TRUE(received.holds(eager_size));
+}
+
+TEST(UrgentChannels, HaveReadersOfOrdinaryPriorityAlthoughABackgroundWorkerDeclaresThem) {
+  Nodes nodes(1);
+  std::jthread([&] {
+    // A privileged thread could raise itself again.
+    __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3, .pid = 0};
+    std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> none{};
+    EXPECT_EQ(syscall(SYS_capset, &header, none.data()), 0);
+    lower_this_thread();
+    urgent_channel(nodes[0]);
+  }).join();
+  ASSERT_TRUE(eventually([] { return readers() == 2; }));
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
+    if (name_of_thread(thread) != "lf-urgent") continue;
+    EXPECT_EQ(sched_getscheduler(std::stoi(thread.path().filename())), sched_getscheduler(0));
+  }
 }
 
 TEST(UrgentChannels, RunNoCallbackOnAReaderWhateverTheQueue) {
