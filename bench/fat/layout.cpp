@@ -32,9 +32,10 @@ Layout::Layout(const Parameters& p)
   const common::Zipf popularity(p.senders);
   const std::uint64_t octaves = std::bit_width(largest_bytes / p.bytes);
   slots.resize(chains.back().first_slot + chains.back().inputs * steps_ahead);
-  for (Slot& slot : slots) {
+  for (std::size_t index = 0; Slot & slot : slots) {
     slot.neighbour = 1 + popularity.draw(dice);
     slot.bytes = dice.log_uniform(p.bytes, largest_bytes, octaves);
+    if (common::mix(index++) % p.block_every != 0) slot.bytes = p.bytes;
   }
 }
 

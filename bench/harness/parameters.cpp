@@ -77,6 +77,8 @@ void add_traffic_options(CLI::App& app, Parameters& p) {
   add(app, "--circulating", p.circulating,
       "fat: blocks that are on their way, or wait for a worker")
       ->check(CLI::PositiveNumber);
+  add(app, "--block-every", p.block_every, "fat: one message in so many may be larger than --bytes")
+      ->check(CLI::PositiveNumber);
   add(app, "--tile-rate", p.tile_rate, "fat: tiles that flow each way, such as 25gbit, or none");
   add(app, "--recovered", p.recovered,
       "fat: first lose a rank, and go on in the next view (yes or no)");

@@ -48,6 +48,7 @@ struct Parameters {
   std::string face = "whole";
   std::string fault = "kill";
   std::uint32_t circulating = 8000;
+  std::uint32_t block_every = 1;
   std::string tile_rate = "none";
   bool recovered = false;
 

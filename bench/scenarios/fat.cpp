@@ -107,6 +107,7 @@ Scenario fat_scenario() {
                 {"32k", "--work-us 300 --bytes 32k --circulating 2000 --depth 12000"},
                 {"blocks", blocks},
                 {"blocks-12-cores", blocks + " --cores 12 --workers 12"},
+                {"blocks-1-in-8", blocks + " --block-every 8"},
                 {"tiles", "--tile-rate 25gbit --seconds 3"},
                 {"one-tag", "--tags one"},
                 {"one-tag-one-peer", "--tags one --senders 1"},
