@@ -1,16 +1,15 @@
-# An old keeper puts an unsettled entry back into the job folder (open)
+# An old keeper put back an entry that the job had gone on without
 
-**Found** by a model-made test, in one of some thousand simulated schedules of rival keepers
-(`journal/patches/rival-keepers.patch`).
+**Found by** a model-made test of `landfall keeper`.
 
-**Cause.** A keeper's last entry may be one that no rank has. If the folder loses it, a successor
-enters something else at that index. If the folder then lacks the successor's entry too, the first
-keeper writes its own there when it wakes. Every later keeper reads that, and the ranks refuse its
-log. A keeper without a folder starts afresh in that case, but one with a folder reads the same
-files again. No commit is lost, and no view is wrong.
+**How it showed.** A keeper entered a commit and was stopped. Another took over with a different entry at that index. The
+first woke while the folder had lost its log, and put back its own. Every keeper then read that, and the ranks got `no_keeper`.
 
-**Not fixed.** Putting entries back only while a majority follows would leave a folder unmended
-between two stages, and in a job whose ranks do not report. The cure is for an obsolete keeper to
-set the folder's entries aside, which must be safe beside a sitting keeper on the same folder.
+**Cause.** A keeper mended the folder with whatever it had in memory, and never started afresh if it had a folder.
 
-**Test.** `keeper/old_keeper_puts_back_its_own_entry.sh`, an expected failure.
+**Fix.** In a job with views, a keeper puts back no entry while its last is unsettled, and writes none to the folder after a
+gap. If the ranks have another log and the folder lacks its last entry, it starts afresh.
+`keeper/old_keeper_puts_back_its_own_entry` failed before, and holds now. It no longer demands that the entry comes back.
+
+**Wrong guess.** It would do to mend only while a majority is heard. But reports from before the pause arrive after it, and
+the keeper had also written a retirement behind the gap.

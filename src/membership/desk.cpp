@@ -296,6 +296,12 @@ std::uint64_t Desk::following() const {
   return most;
 }
 
+bool Desk::is_settled(const Job& job) const {
+  const auto seat = seats_.find(job.run());
+  return job.holders().empty() ||
+         (seat != seats_.end() && seat->second.mandate.word().settled == job.transcript().length());
+}
+
 bool Desk::may_announce(const Job& job) const {
   const auto seat = seats_.find(job.run());
   return seat == seats_.end() || seat->second.mandate.may_announce();

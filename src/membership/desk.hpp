@@ -46,6 +46,8 @@ class Desk {
   [[nodiscard]] std::uint64_t following() const;
   /// Whether the only ranks that have called for some time have a log that differs from this one.
   [[nodiscard]] bool is_obsolete() const { return is_obsolete_; }
+  /// Whether the ranks have all of its entries, or none is left.
+  [[nodiscard]] bool is_settled(const Job& job) const;
   [[nodiscard]] bool may_announce(const Job& job) const;
   [[nodiscard]] std::uint64_t identity() const { return identity_; }
   [[nodiscard]] const Log& log() const { return log_; }

@@ -143,7 +143,17 @@ void Keeper::look_into_doubts() {
   }
 }
 
+/// Ranks that use views have the log, and may have gone on without this keeper's last entries.
+KeptFolder::Standing Keeper::standing() const {
+  const auto& jobs = desk_.log().jobs();
+  if (jobs.empty() || jobs.back().view().number == 0 || jobs.back().is_done())
+    return KeptFolder::Standing::only_copy;
+  return desk_.is_settled(jobs.back()) ? KeptFolder::Standing::settled
+                                       : KeptFolder::Standing::in_doubt;
+}
+
 void Keeper::mend_folder() {
+  if (!is_launchers_) folder_->set_standing(standing());
   next_mending_ = Clock::now() + mending_period;
   if (!folder_->mend(is_launchers_ || desk_.following() == full_following)) return;
   const std::string named =
@@ -173,6 +183,7 @@ void Keeper::look_for_aborts() {
 void Keeper::take_turn() {
   const Clock::time_point began = Clock::now();
   if (folder_ && !is_launchers_ && Clock::now() >= next_mending_) look_for_aborts();
+  if (folder_ && !is_launchers_) folder_->set_standing(standing());
   try {
     desk_.decide(Clock::now());
   } catch (const bootstrap::FullFolder&) {
@@ -181,6 +192,7 @@ void Keeper::take_turn() {
     throw;
   }
   had_room_at_ = Clock::now();
+  is_obsolete_ = desk_.is_obsolete() && !(folder_ && folder_->has_the_last_entry());
   serve(began);
 }
 

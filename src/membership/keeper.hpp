@@ -52,7 +52,7 @@ class Keeper {
   void take_turn();
   /// Whether the job has gone on with another keeper, and without entries that this one has made.
   /// A new keeper in its place can learn the log from the ranks, unless a folder has those too.
-  [[nodiscard]] bool is_obsolete() const { return !folder_ && desk_.is_obsolete(); }
+  [[nodiscard]] bool is_obsolete() const { return is_obsolete_; }
   [[nodiscard]] std::uint16_t port() const;
   [[nodiscard]] const std::optional<Entry>& abort() const { return desk_.log().abort(); }
 
@@ -73,6 +73,7 @@ class Keeper {
   Reply answer(Request request);
   void note_end(const wire::Member& process, bool has_closed);
   void look_into_doubts();
+  [[nodiscard]] KeptFolder::Standing standing() const;
   void mend_folder();
   void look_for_aborts();
   void serve(Clock::time_point turn_began);
@@ -94,6 +95,7 @@ class Keeper {
   Clock::duration last_turn_{};
   std::exception_ptr failure_;                             ///< Of a request in this turn.
   std::map<std::uint64_t, Clock::time_point> next_calls_;  ///< To doubted processes, by life.
+  bool is_obsolete_ = false;
   bool was_called_ = false;
   os::Descriptor listener_;
   std::string address_;

@@ -113,8 +113,15 @@ void KeptFolder::mend_a_spares_mark() {
   }
 }
 
+bool KeptFolder::has_the_last_entry() {
+  if (length_ == 0) return true;
+  const std::vector<Entry> stored = files_->read(length_ - 1);
+  return !stored.empty() && encode(stored.front()) == encode(memory_->read(length_ - 1).front());
+}
+
 bool KeptFolder::mend(bool is_job_running) {
   if (!mend_the_name(is_job_running)) return false;
+  if (standing_ == Standing::in_doubt) return true;
   if (hides_a_gap_.exchange(false)) {
     next_ = 0;
     end_ = length_;
@@ -142,8 +149,11 @@ void KeptFolder::offer(std::uint64_t index, const Entry& entry) {
   const std::uint64_t length = length_;
   if (index < length) return;
   // This entry would hide the gap from `mend`.
-  if (length > 0 && !has(length - 1)) hides_a_gap_ = true;
-  files_->offer(index, entry);
+  const bool follows_a_gap = length > 0 && !has(length - 1);
+  if (follows_a_gap) hides_a_gap_ = true;
+  if (!follows_a_gap || standing_ == Standing::only_copy) return files_->offer(index, entry);
+  memory_->offer(index, entry);
+  length_ = index + entry.indices();
 }
 
 }  // namespace landfall::membership

@@ -31,6 +31,15 @@ class KeptFolder final : public Storage {
   /// cleared them for the next.
   bool mend(bool is_job_running);
 
+  /// Of the log in memory.
+  enum class Standing : std::uint8_t {
+    only_copy,  ///< No rank has one that could overrule it.
+    settled,    ///< After a gap in the folder, a new entry stays in memory until `mend`.
+    in_doubt,   ///< And that puts back none, since another keeper may have used their indices.
+  };
+  void set_standing(Standing standing) { standing_ = standing; }
+  bool has_the_last_entry();
+
  private:
   bool mend_the_name(bool is_job_running);
   [[nodiscard]] bool has(std::uint64_t index) const;
@@ -47,6 +56,7 @@ class KeptFolder final : public Storage {
   std::shared_ptr<Storage> memory_ = storage_for_keeper({});
   std::atomic<std::uint64_t> length_ = 0;
   std::atomic<bool> hides_a_gap_ = false;
+  std::atomic<Standing> standing_ = Standing::only_copy;
   std::map<std::string, std::string> naming_files_;
   std::uint64_t unbound_ = 1;  ///< The first such volume, after the one that is never bound.
   std::uint64_t unswept_ = volume_size;
