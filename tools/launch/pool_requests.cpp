@@ -162,7 +162,7 @@ void Pool::add(const PoolRequest& request, const std::vector<HostSlot>& slots, c
     count += std::ranges::count_if(spares.ready(), is_there);
     const auto absence = spares.absences().find(host);
     if (absence == spares.absences().end()) continue;
-    ranks_.forget_problem(host);
+    ranks_.forget_last_agent(host);
     absence->second.is_whole = true;
     absence->second.until = absence->second.next_try = {};
   }
