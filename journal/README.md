@@ -23,7 +23,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Who reads and writes a block](who-reads-and-writes.md)
 - [Reading a block straight into its buffer](blocks-in-place.md)
 - [Sends that miss the express lane, and other waits for a core](sends-that-miss-the-lane.md)
-- [Urgent records, and fair service](urgent-records.md)
+- [Urgent records, and fair service](urgent-records.md), and [urgent channels](urgent.md)
 - [A send's failure that nobody hears](unheard-failures.md)
 
 ## Tiles

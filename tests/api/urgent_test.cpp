@@ -295,6 +295,27 @@ TEST_F(Urgent, ThreadsThatPostOnOneTagKeepTheirOrderBesideAnotherSender) {
   }
 }
 
+TEST_F(Urgent, MessagesPassAgainSoonAfterTheirConnectionHasBroken) {
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int socket = std::stoi(entry.path().filename());
+    int priority = 0;
+    socklen_t length = sizeof priority;
+    getsockopt(socket, SOL_SOCKET, SO_PRIORITY, &priority, &length);
+    if (priority != 0) shutdown(socket, SHUT_RDWR);
+  }
+  std::uint64_t seed = 0;
+  EXPECT_TRUE(eventually([&] {
+    auto stopped = std::make_unique<StoppedEngine>(nodes_[1]);
+    const auto received = receive_one();
+    const auto sent = send_one(++seed);
+    const bool has_passed = !received.stays_pending(50ms);
+    stopped.reset();
+    EXPECT_TRUE(received.holds(eager_size, seed));
+    EXPECT_THAT(sent.wait(), Succeeded());
+    return has_passed;
+  }));
+}
+
 class UrgentWithNoBudget : public Urgent {
  protected:
   UrgentWithNoBudget() : Urgent(early_budget(0)) {}
