@@ -7,7 +7,7 @@
 limit=300
 source "$(dirname "$0")/../harness/base.sh"
 steps ssh_hosts main_job <<'END'
-sh("""landfall generate seismic --ranks 7 --tasks 120000 --seed 1 --block-scale 0.01 >graph.csv
+sh("""landfall generate seismic --ranks 7 --tasks 240000 --seed 1 --block-scale 0.01 >graph.csv
       landfall prepare graph.csv parts --cores 1 >prepare.log
       landfall replay graph.csv --ranks 1 --no-simulate --json >truth; mkdir disk""")
 make_hosts()
