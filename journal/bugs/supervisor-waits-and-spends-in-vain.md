@@ -17,3 +17,4 @@ and the ranks that it loses together before they join cost one restart. Each has
 failed before the fix.
 
 **Wrong guess.** The first fix of 1 asked whether a rank was stopped only after the failure. A stop takes two looks to see.
+The first fix of 3 failed 12 of 20 shaken runs: a wait for further ends that had run out was not begun anew for the next.

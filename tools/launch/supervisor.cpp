@@ -243,7 +243,9 @@ class Supervisor {
       return false;
     }
     if (!waits_since_) waits_since_ = Clock::now();
-    return ended.size() < live_.size() && Clock::now() - *waits_since_ < time_to_end_together;
+    if (ended.size() == live_.size() || Clock::now() - *waits_since_ >= time_to_end_together)
+      waits_since_.reset();
+    return waits_since_.has_value();
   }
 
   void look_at_the_log(const std::vector<Ending>& ended) {

@@ -26,5 +26,6 @@ expect_success() {
 # power_off HOST...: at one moment, and with no word to anybody.
 power_off() {
   for host; do ip link set "v$host" nomaster; done
+  for host; do ip netns pids "h$host" | xargs -r kill -s STOP; done  # So that none cleans up.
   for host; do disown "${agents[host]}" && ip netns pids "h$host" | xargs -r kill -s KILL; done
 }

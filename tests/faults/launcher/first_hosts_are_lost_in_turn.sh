@@ -19,5 +19,5 @@ ip link set v1 master bridge0 && start_agent 1 again.log
 within 10 has agent7.log '198.18.5.1 is ready|joins the job on 198.18.5.1' || bug "the first host is not back: $(<again.log)"
 landfall retire job --ranks 1 || bug "retire does not find the job"
 within 10 has agent7.log 'rank 1 is out of .* or was retired' || bug "the supervisor has missed the retirement"
-expect_success 4 1 2 4 6 7
+expect_success 3 1 2 4 6 7  # The host that is back may have been promised to the rank that was left out.
 holds "three supervisors in turn"

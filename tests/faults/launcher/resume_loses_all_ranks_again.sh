@@ -4,9 +4,12 @@
 source "$(dirname "$0")/../harness/ssh.sh"
 on_hosts <<'END'
 make_hosts()
+def resumed_ranks():
+    return int(sh("for pid in $(pgrep -x wave); do grep -ls STAGE=resumed /proc/$pid/environ || true; done | wc -l"))
+
 def kill_all_after(words, count):
     end = time.monotonic() + 20
-    while job.text().count(words) < count:
+    while job.text().count(words) < count or ("saved" not in words and resumed_ranks() != 8):
         if time.monotonic() > end or job.wait(0.03) is not None:
             bug(job.outcome(0)[1])
     sh("kill -s KILL $(pgrep -x wave)")
@@ -15,7 +18,7 @@ job = Job("--restart --max-restarts 3", WAVE_STEPS=60, WAVE_FOLDER=folder / "sav
 job.reach("saved 20")
 sh("touch hold-join hold-view")
 kill_all_after("saved 20", 1)
-kill_all_after(" starting", 16)
+kill_all_after("resuming from", 1)
 sh("rm hold-join")
 kill_all_after("held before", 8)
 sh("rm hold-view")
