@@ -202,7 +202,11 @@ ShardLoop::Next ShardLoop::take_turn(std::span<const epoll_event> events,
                 (has_paused ? !events.empty() : now - idle_since <= 200us);
   const bool was_under_load =
       std::exchange(is_under_load_, has_paused_ || is_busy || ended - now >= long_turn);
-  if (is_under_load_ && ended - (was_under_load ? std::min(next_at_, now) : now) >= strained_turn) {
+  const protocol::Time due = was_under_load ? std::min(next_at_, now) : now;
+  // Tasks that wait behind callbacks often wait for each other too, so none should lose its core.
+  const bool suits_workers =
+      is_on_worker_ && ended - now >= long_turn && group_.offers_->are_visits_prompt();
+  if (is_under_load_ && (ended - due >= strained_turn || suits_workers)) {
     strained_until_ = ended + memory_of_strain;
     group_.offers_->ask_for_visits(strained_until_);
   }

@@ -149,7 +149,9 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
 
   void add(Batch batch) {
     constexpr std::size_t fewest_worth_showing = 8;
-    const bool is_large = batch.size() >= fewest_worth_showing;
+    // A few workers have more time for it than the one thread that feeds them.
+    constexpr std::size_t fewest_workers = 8;
+    const bool is_large = batch.size() >= fewest_worth_showing && workers_.size() >= fewest_workers;
     line_.push(std::move(batch));
     if (is_large) line_.show_own();
     sleepers_.wake_one();
