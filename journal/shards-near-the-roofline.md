@@ -84,6 +84,16 @@ p99 either 2 ms or over 50.
 
 So a turn on a worker costs about a fifth more, I guess for its cold caches. Only a shard whose turn was long or late is now offered.
 
+| Offered after a turn that ends so long after it was due | `50us` | `150us` | Its p99 in ms | `star-fat` |
+|---|---|---|---|---|
+| Always | 488, 542, 551 | | | 1.22, 1.20, 1.19 |
+| **0.5 ms, and then for 20 ms** | 479, 529, 547 | 213, 221, 222 | 3.5, 1.9, 1.9 | 1.25, 1.22, 1.22 |
+| 0.9 ms, for 5 | 518, 532, 535 | 222, 222, 223 | 2.3, 2.4, 2.5 | 1.27, 1.24, 1.24 |
+| 1.5 ms, for 5 | | 224, 224, 223 | 2.2, 3.5, 5.0 | |
+| Never | | 218, 225, 220 | 60, 17, 54 | |
+
+The first run of each had a busier host.
+
 ## One tag
 
 The default subscription holds 4,096 of the 8,000 records that circulate. So it is full whenever the workers are the limit, and only the
@@ -91,3 +101,31 @@ node can feed a full one. The engine merged, and then rested for up to seconds w
 row gave 208, 212, 215 against 175, 179, 187. Now the rest ends when such a subscription is half empty: 201, 201 against 180, 184.
 
 Feeding in the shards was not built. Its early messages would sit in the shards' arenas of the allocator, beyond the one budget.
+
+## How near each row is
+
+00bbf9f0 against 954c0932, which has other work too, in three alternating runs. The peers were not run again.
+
+| Row | Before | After | Floor | Target | What stands between |
+|---|---|---|---|---|---|
+| `50us` | 475, 485, 491 (6.7) | 533, 558, 554 (6.2) | 653 (3.4) | 560 | The rank's cores are 97% full, and the busiest neighbour's one thread 90%. Each record has about 35 cache lines in tables and operations, and two copies that bare TCP has not |
+| `150us` | 212, 216, 220 (3.4) | 222, 224, 223 (3.0) | 237 (1.7) | 225 on under 3 | The same. The p99 went from 53, 58, 4 ms to 1.9 |
+| `1ms` | 35.3, 35.7, 35.5 (1.8) | 35.9, 36.3, 36.1 (1.4) | 37 | No loss | One thread gives 36.9 (1.0), with twice the p99. Six shards wake six times as often, and each has a colder cache |
+| `64-peers` | | 208, 213, 213 (4.0) | | 200 | A write and a read for each peer each millisecond |
+| `one-tag` | | 204, 205, 210 (4.0) | | | A full subscription merges the engine, and each message takes the shards' lock twice |
+| `32k` | | 97, 98, 100 (4.6) | 110 | | The busiest neighbour's thread, at 79 to 94% |
+| `tiles`, at 25 Gbit/s | | 174, 179, 184 (6.1) | 203 | 195 | The node has the engine for 26 to 57% of the time. Each recall waits for the shards, and then runs all their posts |
+| `blocks` | 25.3, 25.2, 13.8 (4.7) | 24.6, 26.1, 13.6 (5.8) | | | Not traced: neither the slow third runs, nor the further core |
+| `star-fat` | | 1.25, 1.22, 1.23 | | 1.2 | |
+| `rate 1k` | 817, 839, 790 | 749, 925, 907 | | Twice the best peer | One thread at each end. Nothing here aimed at it |
+| `rate 1k-one-tag` | 760, 812, 797 | 719, 774, 746 | | | **A loss of 5%.** See below |
+
+`rate 50k-8-threads` and `cg-2x16` were level.
+
+**`seismic-2x16` is not mended.** With 300,000 tasks it took 2.88, 2.54, 2.36 s with a p99 of 4.7, 4.5, 2.9 ms, and with two reserved cores
+2.53, 2.36, 2.36 s and 2.4, 1.5, 1.5 ms. Its ranks have one peer, and so no shards. Forcing two, so that workers took the turns, gave 2.61, 2.41,
+2.37 s, and 4.0, 3.2, 2.9 ms. The link is its limit, so I suspect movers that wait behind workers.
+
+Next, in the order of what I expect: a recall that leaves the slices' posts alone; a peer's reads and writes on two threads, which is the only
+way past the busiest pair; a table entry inside its first operation; and buffers that stay with a core rather than with a shard. Receives from any
+source, gets and cancels still run on the node, and one peer is still one thread's, so bundles stay.
