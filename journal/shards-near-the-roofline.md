@@ -116,9 +116,9 @@ Feeding in the shards was not built. Its early messages would sit in the shards'
 | `32k` | | 97, 98, 100 (4.6) | 110 | | The busiest neighbour's thread, at 79 to 94% |
 | `tiles`, at 25 Gbit/s | | 174, 179, 184 (6.1) | 203 | 195 | The node has the engine for 26 to 57% of the time. Each recall waits for the shards, and then runs all their posts |
 | `blocks` | 25.3, 25.2, 13.8 (4.7) | 24.6, 26.1, 13.6 (5.8) | | | Not traced: neither the slow third runs, nor the further core |
-| `star-fat` | | 1.25, 1.22, 1.23 | | 1.2 | |
+| `star-fat` | | 1.25, 1.22, 1.23 | | 1.2 | Where callbacks go first, a busy shard now stays with the workers |
 | `rate 1k` | 817, 839, 790 | 749, 925, 907 | | Twice the best peer | One thread at each end. Nothing here aimed at it |
-| `rate 1k-one-tag` | 760, 812, 797 | 719, 774, 746 | | | **A loss of 5%.** See below |
+| `rate 1k-one-tag` | 760, 812, 797 | 719, 774, 746 | | | **A loss of 5%.** My guess is the showing of jobs, which a pool of under eight workers now does itself again |
 
 `rate 50k-8-threads` and `cg-2x16` were level.
 
@@ -129,3 +129,5 @@ Feeding in the shards was not built. Its early messages would sit in the shards'
 Next, in the order of what I expect: a recall that leaves the slices' posts alone; a peer's reads and writes on two threads, which is the only
 way past the busiest pair; a table entry inside its first operation; and buffers that stay with a core rather than with a shard. Receives from any
 source, gets and cancels still run on the node, and one peer is still one thread's, so bundles stay.
+
+`landfall chaos --seed 5 --seconds 45 --ranks 5 --bytes 60000000` with three shards forced broke no rule in 13 faults.
