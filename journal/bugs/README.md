@@ -667,6 +667,9 @@ names, so search the whole page too.
 - [SIGTERM to all processes kept ranks from saving](public-12-sigterm-ends-the-keeper.md)
 - [R63: a record waited for a thread's start for each slow buffer](record-R63-a-thread-for-each-slow-buffer.md)
 - [A forked child damaged a part](saves-03-fork-damages-a-part.md)
+- [A shard that waited for a core never got a turn](shards-02-recalled-before-each-turn.md)
+- [The urgent readers inherited a background worker's class](urgent-readers-in-the-background.md)
+- [A slow page in an urgent send stopped the engine](urgent-slow-page-stops-the-engine.md)
 
 ## Messages
 
@@ -725,7 +728,6 @@ names, so search the whole page too.
 - [`no_stall` let a tile wait for almost 20 s, and skipped the services](record-R68-a-stall-across-a-faults-end.md)
 - [A full early budget went unnoticed while a transfer waited for its handle](runtimes-06-swap-in-place.md)
 - [A send passed an earlier one just after shards were merged](shards-01-send-passed-a-stray.md)
-- [A shard that waited for a core never got a turn](shards-02-recalled-before-each-turn.md)
 - [A cancel of a post that had failed shifted later messages](solvers-01-cancel-after-a-refusal.md)
 - [A drain succeeded over a `SendNode`'s failed send](solvers-08-drain-and-send-node.md)
 - [Nothing reported a `SendNode`'s send that was cancelled with an earlier one](solvers-09-graphs-cancelled-send.md)
@@ -735,6 +737,7 @@ names, so search the whole page too.
 - [Tasks of a plug-in's callbacks read freed captures](teams-02-plugin-captures.md)
 - [Parked sends behind a synchronous one never got room](teams-09-behind-a-synchronous-send.md)
 - [A part that was made again with `prepare --only` was refused](upgrades-06-part-prepared-again.md)
+- [An urgent receive was confirmed and never called back](urgent-reader-declines-the-engines-job.md)
 
 ## Other
 
