@@ -93,7 +93,8 @@ void RevocationRelay::pass_on(std::size_t most_on_their_way) {
   for (const Peer& peer : context_.peers.look_at_all()) {
     if (context_.is_self(peer) || peer.has_left || (is_silent(peer) && !is_closing)) continue;
     // Two replacements that joined together need no readmission, and only a call shows that.
-    if (is_in_session_with(peer) || peer.member.generation > 0)
+    // Nor may anything else show that a rank which has connected has got its answer.
+    if (is_in_session_with(peer) || peer.member.generation > 0 || peer.counters().connections > 0)
       revocations_.tell(context_.peer(peer.rank()));
   }
 }

@@ -152,6 +152,18 @@ TEST(Revocation, OfAnUnadmittedReplacementReachesOneThatJoinedWithIt) {
   }
 }
 
+TEST(Revocation, OfAReplacementReachesARankWhoseFirstFrameAfterReadmittingItIsLost) {
+  Script script({.size = 4, .config = no_relays});
+  script.kill(0);
+  script.replace(0);
+  revoke(script, 0, 1);
+  script.swallow(2, 0, 1s, handshake_bytes);
+  script.run_until_done(script.readmit(2, 0));
+  const Record& receive = receive_on(script, 1, 2);
+  script.run_for(error_deadline);
+  EXPECT_THAT(receive, FailedWith(ErrorCode::revoked));
+}
+
 TEST(Revocation, AReplacementHearsOfOldOnesWithoutTheirReasons) {
   constexpr ChannelId count = 40'000;
   Script script({});
