@@ -413,7 +413,7 @@ names, so search the whole page too.
 - [Restarts were told that the job had ended, while its other ranks waited in `join`](new-roster-died-with-its-holders.md)
 - [A tomography job failed although its result was complete](new-tomography-late-replacement.md)
 - [A host with SIGTERM was drained again and again, until the job had no restart left](notice-spends-all-restarts.md)
-- [An old keeper puts an unsettled entry back into the job folder (open)](old-keeper-puts-back-its-own-entry.md)
+- [An old keeper put back an entry that the job had gone on without](old-keeper-puts-back-its-own-entry.md)
 - [One crash used up all restarts while the job folder was full](operations-01-full-folder-spends-restarts.md)
 - [A backup that was restored under a running keeper left a gap in the log](operator-13-restored-folder-stays-old.md)
 - [A restored backup named a dead keeper for good](operator-14-restored-folder-hides-keeper.md)
@@ -432,6 +432,7 @@ names, so search the whole page too.
 - [`run_in_views` did not wait for a late keeper if `peer_timeout` was under a second](recovery-loop-guesses-no-keeper.md)
 - [Under mpirun with a keeper, an abort often printed no cause](restarts-04-abort-with-no-cause.md)
 - [Dropped commits that a rank brought back shifted the log's indices](restored-commits-shifted-the-log.md)
+- [A replacement's revocation missed a rank that had readmitted it](revocation-misses-a-readmitting-rank.md)
 - [Rounding cleared the suspicion of a dead rank, and a commit failed after 10.7 s](rounding-cleared-the-suspicion-of-a-dead-rank.md)
 - [Five faults in and beside the keeper's latest fixes](silences-01-faults-in-the-keepers-fixes.md)
 - [A cleaner of TMPDIR stopped restarts and later stages](sites-11-cleaner-of-tmpdir.md)
