@@ -48,10 +48,18 @@ std::vector<Plan::Item> Job::notice() const {
 
 std::vector<wire::Member> Job::changes_allowed_by(const wire::RankSet& leaving) const {
   std::vector<wire::Member> members;
+  std::size_t due = 0;
+  std::size_t allowed = 0;
   for (const Plan::Item& item : notice()) {
-    if (item.member.is_vacancy() || leaving.contains(item.member.rank))
-      members.push_back(item.member);
+    const bool is_comer = item.member.is_vacancy();
+    due += is_comer ? 0 : 1;
+    if (!is_comer && !leaving.contains(item.member.rank)) continue;
+    allowed += is_comer ? 0 : 1;
+    members.push_back(item.member);
   }
+  // The job may end once half have left, and a save that knew of fewer has skipped the folder.
+  if (allowed < due && due == holders().size() / 2)
+    std::erase_if(members, [](const wire::Member& member) { return !member.is_vacancy(); });
   return members;
 }
 

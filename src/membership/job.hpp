@@ -140,7 +140,8 @@ class Job {
   [[nodiscard]] const Plan& plan() const { return plan_; }
   /// What of it the program has notice of.
   [[nodiscard]] std::vector<Plan::Item> notice() const;
-  /// Those of it that come, and those that leave and are among these ranks.
+  /// Those of it that come, and those that leave and are among these ranks. If it names half of the
+  /// holders, they leave all together or not at all.
   [[nodiscard]] std::vector<wire::Member> changes_allowed_by(const wire::RankSet& leaving) const;
   /// Whether it has been applied in the newest view.
   [[nodiscard]] bool is_view_spent() const { return is_view_spent_; }

@@ -128,6 +128,18 @@ TEST(Drain, IsWitnessedAndLetsSuccessorsIn) {
   EXPECT_THAT(drain.job.save(12), all_succeed());
 }
 
+TEST(Drain, OfHalfTheMembersWaitsForASaveThatKnowsOfThemAll) {
+  Draining drain(6);
+  const auto allowed_by_rank_1 = [&] {
+    drain.log.refresh();
+    return drain.log.jobs().back().changes_allowed_by(wire::RankSet(std::vector<Rank>{1})).size();
+  };
+  drain.give_notice({1, 2});
+  EXPECT_EQ(allowed_by_rank_1(), 1);
+  drain.give_notice({3});
+  EXPECT_EQ(allowed_by_rank_1(), 0);
+}
+
 TEST(Drain, OfMostMembersTakesTurns) {
   Draining drain(4);
   drain.give_notice({0, 1, 2});

@@ -50,9 +50,16 @@ std::vector<Rank> Pool::look(LaunchLog& log, const Roll& roll) {
   find_leavers(scene);
   tend_hosts(scene);
   judge_additions(scene);
+  const bool begins_to_close = !state_.is_closing && may_close(scene);
+  state_.is_closing |= begins_to_close;
   std::vector<Rank> come = tend_successors(scene);
   if (scene.job() == nullptr) return come;
   plan_departures(scene);
+  if (begins_to_close) {
+    state_.is_closing = may_close(scene);  // The keeper may have applied the earlier plan.
+    if (state_.is_closing)
+      ranks_.say("most hosts have been told to end, so the job saves and then fails");
+  }
   if (come.empty() && !state_.is_closing) plan_arrivals(scene);
   return come;
 }
@@ -76,9 +83,25 @@ void Pool::take_notices(const Scene& scene) {
     drain(id, {host}, scene.now + time_to_drain_itself);
     state_.drains[id].is_forced = true;
   }
-  if (2 * ranks_on(noticed, scene).size() <= scene.roll.live.size() || state_.is_closing) return;
-  ranks_.say("most hosts have been told to end, so the job saves and then fails");
-  state_.is_closing = true;
+}
+
+bool Pool::is_leaving(Rank rank, const Scene& scene) const {
+  const Job* const job = scene.log.job();
+  if (job == nullptr || rank >= job->size()) return false;
+  const wire::Member process = predecessor_of(rank).value_or(job->roster()[rank]);
+  return job->has_dismissed(process.life) ||
+         (process.is_vacancy() && job->has_left_as_planned(rank));
+}
+
+/// A closing job ends with its next departure. So it recovers first from one that is under way,
+/// whose save may not have reached the folder.
+bool Pool::may_close(const Scene& scene) const {
+  std::size_t forced = 0;
+  for (const auto& [rank, drain] : scene.leavers) {
+    if (is_leaving(rank, scene)) return false;
+    forced += drain->is_forced ? 1 : 0;
+  }
+  return 2 * forced > scene.roll.live.size();
 }
 
 void Pool::let_go(const std::string& host, const Scene& scene) {
@@ -124,6 +147,8 @@ void Pool::tend_hosts(const Scene& scene) {
     const bool is_time = is_awaited && scene.now >= absence.next_try && scene.roll.is_recovering;
     bool is_there = true;
     for (const Berth& berth : absence.berths) {
+      // The user has added the host, so the agent of its last life is not worth a wait.
+      if (absence.until == Calendar::time_point{}) ranks_.forget_last_agent(berth.place);
       const Presence presence = ranks_.presence_of(berth.place);
       is_there = is_there && presence == Presence::heard;
       absence.has_lost_its_agent |= presence == Presence::absent;

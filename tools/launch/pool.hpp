@@ -113,6 +113,9 @@ class Pool {
 
   // Hosts and ranks, in pool.cpp.
   void take_notices(const Scene& scene);
+  /// Whether the plan has been applied to its process.
+  [[nodiscard]] bool is_leaving(Rank rank, const Scene& scene) const;
+  [[nodiscard]] bool may_close(const Scene& scene) const;
   /// For one that has had SIGTERM.
   void let_go(const std::string& host, const Scene& scene);
   void find_leavers(Scene& scene);

@@ -162,7 +162,7 @@ void Pool::add(const PoolRequest& request, const std::vector<HostSlot>& slots, c
     count += std::ranges::count_if(spares.ready(), is_there);
     const auto absence = spares.absences().find(host);
     if (absence == spares.absences().end()) continue;
-    ranks_.forget_last_agent(host);
+    ranks_.forget_problem(host);
     absence->second.is_whole = true;
     absence->second.until = absence->second.next_try = {};
   }
@@ -211,19 +211,13 @@ void Pool::judge_drains(const Scene& scene) {
 
 std::optional<PoolAnswer> Pool::judge(const Drain& drain, const Scene& scene) {
   const std::vector<Rank> ranks = ranks_on(drain.hosts, scene);
-  const Job* const job = scene.log.job();
-  const auto is_leaving = [&](Rank rank) {
-    if (job == nullptr || rank >= job->size()) return false;
-    const wire::Member process = predecessor_of(rank).value_or(job->roster()[rank]);
-    return job->has_dismissed(process.life) ||
-           (process.is_vacancy() && job->has_left_as_planned(rank));
-  };
+  const auto is_dismissed = [&](Rank rank) { return is_leaving(rank, scene); };
   const bool is_late =
-      scene.now >= drain.deadline + (std::ranges::all_of(ranks, is_leaving) ? time_to_leave : 0s);
+      scene.now >= drain.deadline + (std::ranges::all_of(ranks, is_dismissed) ? time_to_leave : 0s);
   if (drain.is_forced) {
     const bool is_in_vain = scene.job() == nullptr || scene.roll.live.size() < 2;
-    is_closed_ |= state_.is_closing && (is_in_vain || is_late || ranks.empty() ||
-                                        std::ranges::any_of(ranks, is_leaving));
+    is_closed_ |=
+        state_.is_closing && (is_in_vain || is_late || std::ranges::any_of(ranks, is_dismissed));
     // For lack of any other place, its ranks may be waiting for the host's next agent.
     const bool has_gone =
         std::ranges::none_of(ranks, [&](Rank rank) { return ranks_.is_under_notice(rank); });
@@ -234,6 +228,11 @@ std::optional<PoolAnswer> Pool::judge(const Drain& drain, const Scene& scene) {
     if (ranks.empty()) return PoolAnswer{Outcome::done};
     if (is_closed_) return PoolAnswer{Outcome::failed, "the job ends"};
   } else if (ranks.empty()) {
+    // A successor there is about to be withdrawn, or to become its rank's process.
+    const auto is_there = [&](const auto& each) {
+      return std::ranges::count(drain.hosts, ranks_.host_of_successor(each.first)) > 0;
+    };
+    if (std::ranges::any_of(state_.successions, is_there)) return std::nullopt;
     bool have_all_gone = true;
     for (const std::string& host : drain.hosts) {
       ranks_.spares().set_aside(host).has_lost_its_agent = true;
@@ -245,7 +244,7 @@ std::optional<PoolAnswer> Pool::judge(const Drain& drain, const Scene& scene) {
   } else if (!is_late) {
     return std::nullopt;
   }
-  const auto slowest = std::ranges::find_if_not(ranks, is_leaving);
+  const auto slowest = std::ranges::find_if_not(ranks, is_dismissed);
   return PoolAnswer{Outcome::failed,
                     explain_delay(slowest != ranks.end() ? *slowest : ranks.front(), scene)};
 }

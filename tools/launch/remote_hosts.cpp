@@ -119,16 +119,18 @@ std::string RemoteRanks::problem_of(const std::string& host) {
   return {};
 }
 
-void RemoteRanks::forget_last_agent(const std::string& host) {
+void RemoteRanks::forget_problem(const std::string& host) {
   const std::scoped_lock lock(agents_.mutex());
-  for (const Place place : places_of(host)) {
-    Host& each = hosts_[place];
-    // Its host may have been switched off before that could be seen to go.
-    if (each.is_released && each.is_leaving && (!council_ || each.has_resigned) &&
-        agents_.is_present(place))
-      agents_.give_up(place, {no_connection}, "it has been released");
-    each.problem.clear();
-  }
+  for (const Place place : places_of(host)) hosts_[place].problem.clear();
+}
+
+void RemoteRanks::forget_last_agent(Place place) {
+  const std::scoped_lock lock(agents_.mutex());
+  const Host& host = hosts_[place];
+  const bool has_left = host.is_released && host.is_leaving && (!council_ || host.has_resigned);
+  if (host.running.empty() && agents_.is_present(place) && agents_.starts_agent_in(place) &&
+      (has_left || agents_.silence_of(place) >= longest_lull))
+    agents_.give_up(place, {no_connection}, {});
 }
 
 bool RemoteRanks::release(const std::string& host) {

@@ -80,7 +80,10 @@ class RemoteRanks final : public Ranks {
   void summon(Place place);
   /// Why the host's last agent was lost or did not come, if so.
   std::string problem_of(const std::string& host);
-  void forget_last_agent(const std::string& host);
+  void forget_problem(const std::string& host);
+  /// Gives up an agent without ranks that is silent or has taken its leave. Its host may have been
+  /// switched off before that could be seen to go.
+  void forget_last_agent(Place place);
   /// Has its agents leave. Returns whether the job needs nothing more of them.
   bool release(const std::string& host);
   /// Takes the berth from a rank that has been left out, if it still has one.

@@ -367,6 +367,7 @@ int main(void) {
   landfall_checkpoints* checkpoints;
   landfall_checkpoint_options where = {
       .struct_size = sizeof where, .folder = getenv("WAVE_FOLDER"), .subject = "wave"};
+  where.folder_every_ms = setting("WAVE_FOLDER_EVERY_MS", 0);
   MUST(landfall_checkpoints_create(landfall_node_channel(node), &where, &checkpoints));
   landfall_code code;
   int tries = 0;
