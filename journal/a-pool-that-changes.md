@@ -29,13 +29,17 @@ launcher and a program that saves.
 
 `bench/drain/run`: 4 hosts and a spare in namespaces, links of 10 Gbit/s, 1 GiB a rank in plain buffers, and a program that
 stands still from its notice until it has its state again. The limit is 0.86 s, for one state over one link. These are single
-runs on 20 cores of a machine that others kept busy, so a usual save took twice its quiet time.
+runs on 20 cores of a machine that others kept busy, so a usual save took up to twice its quiet time, and more.
 
 | Changed between saves | Usual save | The drain's save | New view | Restore | Stall | Beyond a usual save |
 |---|---|---|---|---|---|---|
 | A tenth, with no copies ahead | 0.28 | 1.52 | 0.02 | 1.09 | 2.64 | 2.36 |
-| A tenth | 0.44, 0.41 | 0.60, 0.59 | 0.02 | 1.00, 0.97 | 1.62, 1.58 | 1.18, 1.18 |
-| All | 3.54, 3.01 | 3.04, 2.97 | 0.02 | 1.16, 0.96 | 4.21, 3.94 | 0.67, 0.93 |
+| A tenth | 0.44, 0.41, 0.51, 0.25 | 0.60, 0.59, 0.61, 0.47 | 0.02 | 0.97 to 1.09 | 1.62, 1.58, 1.72, 1.47 | 1.18 to 1.22 |
+| All | 3.54, 3.01, 2.83, 1.63 | 3.04, 2.97, 3.08, 2.46 | 0.02 to 0.03 | 0.96 to 1.16 | 4.21, 3.94, 4.21, 3.58 | 0.67, 0.93, 1.38, 1.95 |
+
+The target is 1.5 s, against the 8.4 s that followed a save. What follows the save now takes 1.0 to 1.2 s. With the save, a lasting
+state is at the target only in the quietest run. One that changes wholly misses it: the leaver sends its state twice, which alone
+takes 1.7 s.
 
 - **Starting the successor first** leaves 0.02 s between the save and the next view.
 - **Two copies on hosts that stay** halve the restore, which used to bring the newcomer its partner's copy too, in 1.9 s.
@@ -48,8 +52,13 @@ no session then, so it needs a transport of its own, and the handover's calls ta
 ## The campaign
 
 `tests/runner/run faults pool/campaign` is 16 hosts and 4 spares through six drains, three kills, a cut, a slowed host and the
-loss of the keeper's host. On four cores, seed 1 gave the right digest in 395 s, or 1.14 times the calm run. The graph was then
-made longer, for a run of ten minutes. Other work shared the machine, so the ratio is rough.
+loss of the keeper's host. Both runs were on four cores, and gave the right digest. Other work shared those cores, so the
+ratios are rough. The limit is 1.3.
+
+| Seed | Calm | Stormy | Ratio |
+|---|---|---|---|
+| 1, with a shorter graph | 347 s | 395 s | 1.14 |
+| 2, with another test on its cores for three minutes of the storm | 525 s | 659 s | 1.25 |
 
 `landfall replay` does not stand still for a save. So it repeats the tasks that ran beyond the cut, as after any recovery, though
 never a whole interval's.
