@@ -116,11 +116,17 @@ Feeding in the shards was not built. Its early messages would sit in the shards'
 | `32k` | | 97, 98, 100 (4.6) | 110 | | The busiest neighbour's thread, at 79 to 94% |
 | `tiles`, at 25 Gbit/s | | 174, 179, 184 (6.1) | 203 | 195 | The node has the engine for 26 to 57% of the time. Each recall waits for the shards, and then runs all their posts |
 | `blocks` | 25.3, 25.2, 13.8 (4.7) | 24.6, 26.1, 13.6 (5.8) | | | Not traced: neither the slow third runs, nor the further core |
-| `star-fat` | | 1.25, 1.22, 1.23 | | 1.2 | Where callbacks go first, a busy shard now stays with the workers |
+| `star-fat` | | 1.25, 1.22, 1.23 | | 1.2 | Offering every turn gave 1.22, 1.20, 1.19 |
 | `rate 1k` | 817, 839, 790 | 749, 925, 907 | | Twice the best peer | One thread at each end. Nothing here aimed at it |
-| `rate 1k-one-tag` | 760, 812, 797 | 719, 774, 746 | | | **A loss of 5%.** My guess is the showing of jobs, which a pool of under eight workers now does itself again |
+| `rate 1k-one-tag` | 760, 812, 797 | 719, 774, 746 | | | **A loss of 5 to 10%, not traced.** See below |
 
 `rate 50k-8-threads` and `cg-2x16` were level.
+
+Two changes followed, and were timed four times on a busier host. Where callbacks go first, a busy shard stays with the workers:
+`star-fat` took 1.37, 1.28, 1.22, 1.25 against 1.35, 1.26, 1.26, 1.27, which shows nothing certain. And a pool of under eight workers shows its
+own jobs again. **I had guessed that this would mend `rate 1k-one-tag`, and it did not:** 561, 627, 676, 656 against 567, 646, 655, 586, and 00bbf9f0's
+628, 755, 706, 704. The cause may be in other work of that range, or in the shelves or anchors. On that host `50us` gave 493 to 530 and `150us` 205 to 221,
+and `shallow`, `rate 1k` and `record-chain` were within their noise of 00bbf9f0.
 
 **`seismic-2x16` is not mended.** With 300,000 tasks it took 2.88, 2.54, 2.36 s with a p99 of 4.7, 4.5, 2.9 ms, and with two reserved cores
 2.53, 2.36, 2.36 s and 2.4, 1.5, 1.5 ms. Its ranks have one peer, and so no shards. Forcing two, so that workers took the turns, gave 2.61, 2.41,
