@@ -44,6 +44,8 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [What is left in `bulk`, `tiles` and `shallow-port`](what-is-left-for-tiles.md)
 - [Lending a tile's pages](lent-pages.md)
 - [Where graphs wait for tiles](walking-the-paths-of-tiles.md)
+- [Giving an urgent block the link](order-on-the-link.md)
+- [Tiles and blocks on a fat rank](tiles-on-a-fat-rank.md)
 - [Several interfaces](several-interfaces.md)
 - [A store of blocks that relay themselves](store.md)
 - [Graphs that are bound by a hub's tiles](hub-graphs.md)
