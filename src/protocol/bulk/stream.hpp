@@ -145,19 +145,18 @@ bool is_local_error(int error);
 
 /// Chooses the mover for each new stream of one direction.
 ///
-/// A peer's first stream carries most of its bytes. Those go in turn to half of the movers, and the
-/// other direction has the other half. So a small rank passes from one peer to the next without
-/// waking another thread, and on a large one the busy peers seldom share a mover.
+/// A peer's first stream carries most of its bytes. Those go to the movers in turn, and the other
+/// direction begins halfway round. So a few busy peers seldom share a mover, whatever their ranks.
 class MoverDealer {
  public:
   enum class Way : std::uint8_t { in, out };
 
   MoverDealer(unsigned movers, Way way)
-      : movers_(movers), half_(std::max(movers / 2, 1U)), first_(way == Way::in ? 0 : half_) {}
+      : movers_(movers), dealt_(way == Way::in ? 0 : movers / 2) {}
 
   /// For a peer that has those `streams`. A further one goes where it has the fewest.
   LoopIndex choose(const auto& streams) {
-    if (streams.empty()) return 1 + (first_ + dealt_++ % half_) % movers_;
+    if (streams.empty()) return 1 + dealt_++ % movers_;
     const auto loop_of = [](const Stream* stream) { return stream->connection->loop(); };
     const auto load = [&](LoopIndex loop) { return std::ranges::count(streams, loop, loop_of); };
     LoopIndex best = loop_of(streams.front());
@@ -170,9 +169,7 @@ class MoverDealer {
 
  private:
   unsigned movers_;
-  unsigned half_;
-  unsigned first_;
-  unsigned dealt_ = 0;
+  unsigned dealt_;
 };
 
 }  // namespace landfall::protocol

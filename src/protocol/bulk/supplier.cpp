@@ -307,7 +307,7 @@ bool Supplier::write_some(LoopIndex loop) {
   SupplyStream& stream = *found;
 
   const Time now = host_.clock();
-  if (yields_until(stream) > now) {
+  if (yields_until(stream, now) > now) {
     stream.yielding = true;
     stream.connection->await_writable(false);
     requeue(stream);

@@ -118,7 +118,7 @@ class Supplier {
   [[nodiscard]] bool waits_only(Rank peer) const;
   [[nodiscard]] std::uint64_t busy_receivers() const;
   void admit_chunk(SupplyStream& stream, Time now, LoopIndex caller);
-  [[nodiscard]] Time yields_until(const SupplyStream& stream) const;
+  [[nodiscard]] Time yields_until(const SupplyStream& stream, Time now) const;
   Time resume_yielders(Time now, LoopIndex caller);
   void note_written(SupplyStream& stream, std::uint64_t bytes, Time now);
   void tune(SupplyStream& stream, Time now);

@@ -158,8 +158,10 @@ void Supplier::requeue_and_wake(SupplyStream& stream, LoopIndex caller) {
 
 /// A short path's socket holds so little that an urgent message can have the link almost at once.
 /// It cannot keep the link idle, though, as when its receiver is slow.
-Time Supplier::yields_until(const SupplyStream& stream) const {
+Time Supplier::yields_until(const SupplyStream& stream, Time now) const {
   if (!stream.is_on_short_path()) return {};
+  // On a hub only the most urgent socket is deep, which keeps order and leaves the link no gaps.
+  if (has_long_queue(now) && !waiting_.empty() && !waits_only(waiting_.front().peer)) return {};
   double link_filled = 0;
   for (const SupplyStream& other : active_) {
     if (other.goes_before(stream)) {
@@ -178,7 +180,7 @@ Time Supplier::resume_yielders(Time now, LoopIndex caller) {
   Time deadline = never;
   for (SupplyStream& stream : active_) {
     if (!stream.yielding) continue;
-    if (const Time until = yields_until(stream); until > now) {
+    if (const Time until = yields_until(stream, now); until > now) {
       deadline = std::min(deadline, until);
     } else {
       stream.yielding = false;
