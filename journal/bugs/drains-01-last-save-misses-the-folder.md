@@ -11,5 +11,8 @@ departure, and so at that of the first host, whose save had gone only to memory.
 keeper dismisses nobody for a save that knew of fewer, so the next view saves again. Then 22 of 22
 runs restored the last step.
 
+A detached job also left no status in 7 of 8 such runs: its supervisor handed over to a host that was
+about to leave too. The supervisor of a closing job now stays in office, and 13 of 13 runs had one.
+
 **Test.** `faults pool/last_save_misses_the_folder`, and
 `Drain.OfHalfTheMembersWaitsForASaveThatKnowsOfThemAll`.

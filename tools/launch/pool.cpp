@@ -42,6 +42,7 @@ const membership::Job* Pool::Scene::job() const {
 std::vector<Rank> Pool::look(LaunchLog& log, const Roll& roll) {
   // The log has deadlines in whole milliseconds.
   Scene scene{log, roll, std::chrono::floor<std::chrono::milliseconds>(Calendar::now())};
+  if (state_.is_closing) ranks_.stay_in_office();
   take_notices(scene);
   find_leavers(scene);
   take_requests(scene);

@@ -118,6 +118,7 @@ std::vector<Council::Stake> RemoteRanks::remember(Notebook& notebook) const {
                     std::ranges::count(unprintable_, place) == 0;
   }
   for (const Place place : unprintable_) stakes.at(place).is_going |= may_one_print;
+  if (stays_in_office_) stakes[agents_.setup().place].is_going = false;
   for (Rank rank = 0; rank < size(); ++rank) {
     notebook.put(page_of("rank", rank), ranks_[rank]);
     stakes[ranks_[rank].berth.place].ranks += ranks_[rank].is_killed ? 0 : 1;

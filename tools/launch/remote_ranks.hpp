@@ -74,6 +74,8 @@ class RemoteRanks final : public Ranks {
   void set_draining(std::set<std::string> hosts) { draining_ = std::move(hosts); }
   [[nodiscard]] bool is_draining(const std::string& host) const { return draining_.contains(host); }
   bool is_fit(const Berth& spare);
+  /// For a job that is closing. Any heir would be about to leave too, and none would give a status.
+  void stay_in_office() { stays_in_office_ = true; }
   /// With those of `slots` that are on it. It is away until it has an agent.
   void add_host(const std::string& host, const std::vector<HostSlot>& slots);
   /// Starts an agent there, if that is this process's task.
@@ -179,6 +181,7 @@ class RemoteRanks final : public Ranks {
   /// Where supervisors could not print, and have handed over for that.
   std::vector<Place> unprintable_;
   bool drops_output_ = false;
+  bool stays_in_office_ = false;
   std::vector<std::function<void()>> unconfirmed_;  ///< Since printing has failed.
   std::atomic<bool> is_handing_over_ = false;
   unsigned resumes_ = 0;

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A job with both levels gets SIGTERM on one host, and on all the others during the save that answers it, which goes only to memory.
-# The job must not end before the folder has that work.
+# The job must not end before the folder has that work, and must leave its status.
 source "$(dirname "$0")/../harness/ssh.sh"
 on_a_pool <<'END'
 levels = f"WAVE_SAVE=10 WAVE_FOLDER={folder}/saves WAVE_FOLDER_EVERY_MS=3600000"
@@ -12,7 +12,8 @@ def last_save() -> int:
 
 
 make_pool(6, listed=6)
-job = launch(f"landfall run --job-dir job --hosts hosts --min-ranks 2 -- {solver}")
+sh(f"landfall run --detach --job-dir job --hosts hosts --min-ranks 2 -- {solver}")
+job = launch("landfall attach job")
 expect(lambda: "took 12" in text(), "work after the first save")
 agents = [agent_of(host) for host in range(6)]
 before = last_save()
@@ -26,5 +27,7 @@ expect(lambda: job.poll() is not None, "the job's end")
 restored = int(sh(f"LANDFALL_SIZE=1 {solver} | grep -m 1 restored").split()[7])
 if job.returncode == 0 or restored < step:
     bug(f"the job gave {job.returncode}, and the folder has step {restored} and not {step}: {said()}")
+if "cannot tell" in text():
+    bug(f"the job has left no status: {said()}")
 holds(f"the folder has step {restored}")
 END
