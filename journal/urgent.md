@@ -41,6 +41,14 @@ turn. Off, the same records have the highest priority, or priority 1 under tiles
 | `1x10g-16-urgent` | 514 to 1,374 | 365, 388, 414, 474 | 228, 304, 310, 348 | 400, and 250 | | 9.53 and 9.47 Gbit/s |
 | `urgent-record` | 3,570 to 9,480, in the gate's last run | 571, 608, 611 | | | | |
 
+So the target under tiles is about met, and the others are missed. `seismic-8x4` also takes 2% longer, for no known reason.
+Two ranks of 16 cores took 0.2% longer in one series and 5% in this one.
+
+A last series met a host that withheld 2 to 5 cores on average, and no reader can race that. In its better half, the p99
+went from 2,916 to 942 us in `seismic-8x4` (2.38 and 2.43 s), and from 3,735 to 1,286 on 16 cores (1.89 and 1.90 s). In
+the worse half it was 0.5 to 2.9 ms in the graphs, and up to 17 ms under tiles, against up to 5.4 and 24 with no urgent
+channel. `urgent-record` had its cores, and gave 546 to 1,723 us, with a median of 649.
+
 ## What each step gained
 
 | Step | Before | After |
