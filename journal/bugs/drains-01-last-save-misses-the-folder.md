@@ -14,5 +14,9 @@ runs restored the last step.
 A detached job also left no status in 7 of 8 such runs: its supervisor handed over to a host that was
 about to leave too. The supervisor of a closing job now stays in office, and 13 of 13 runs had one.
 
-**Test.** `faults pool/last_save_misses_the_folder`, and
+The same work was lost when a single host had SIGTERM and its rank had nowhere to go. Without
+`--restart`, such a job now closes too, and plans half of its ranks to leave. It goes on if a spare
+comes before the save. With `--restart` the rank counts as lost, and the others keep the checkpoint.
+
+**Test.** `faults pool/last_save_misses_the_folder`, `faults pool/needed_host_takes_the_last_save`, and
 `Drain.OfHalfTheMembersWaitsForASaveThatKnowsOfThemAll`.

@@ -42,7 +42,7 @@ const membership::Job* Pool::Scene::job() const {
 std::vector<Rank> Pool::look(LaunchLog& log, const Roll& roll) {
   // The log has deadlines in whole milliseconds.
   Scene scene{log, roll, std::chrono::floor<std::chrono::milliseconds>(Calendar::now())};
-  if (state_.is_closing) ranks_.stay_in_office();
+  ranks_.stay_in_office(state_.is_closing);
   take_notices(scene);
   find_leavers(scene);
   take_requests(scene);
@@ -51,15 +51,20 @@ std::vector<Rank> Pool::look(LaunchLog& log, const Roll& roll) {
   find_leavers(scene);
   tend_hosts(scene);
   judge_additions(scene);
-  const bool begins_to_close = !state_.is_closing && may_close(scene);
-  state_.is_closing |= begins_to_close;
+  // A closing job ends with its next departure. So it first recovers from one that is under way,
+  // whose save may not have reached the folder.
+  const bool was_closing = state_.is_closing;
+  const char* const cause = cause_to_close(scene);
+  if (scene.job() != nullptr && !is_closed_ && (cause != nullptr) != was_closing &&
+      !is_any_leaving(scene))
+    state_.is_closing = !was_closing;
+  if (state_.is_closing) make_half_leave(scene);
   std::vector<Rank> come = tend_successors(scene);
   if (scene.job() == nullptr) return come;
   plan_departures(scene);
-  if (begins_to_close) {
-    state_.is_closing = may_close(scene);  // The keeper may have applied the earlier plan.
-    if (state_.is_closing)
-      ranks_.say("most hosts have been told to end, so the job saves and then fails");
+  if (state_.is_closing && !was_closing) {
+    state_.is_closing = !is_any_leaving(scene);  // The keeper may have applied the earlier plan.
+    if (state_.is_closing) ranks_.say(fmt::format("{}, so the job saves and then fails", cause));
   }
   if (come.empty() && !state_.is_closing) plan_arrivals(scene);
   return come;
@@ -94,15 +99,36 @@ bool Pool::is_leaving(Rank rank, const Scene& scene) const {
          (process.is_vacancy() && job->has_left_as_planned(rank));
 }
 
-/// A closing job ends with its next departure. So it recovers first from one that is under way,
-/// whose save may not have reached the folder.
-bool Pool::may_close(const Scene& scene) const {
-  std::size_t forced = 0;
-  for (const auto& [rank, drain] : scene.leavers) {
-    if (is_leaving(rank, scene)) return false;
-    forced += drain->is_forced ? 1 : 0;
+bool Pool::is_any_leaving(const Scene& scene) const {
+  return std::ranges::any_of(scene.leavers,
+                             [&](const auto& each) { return is_leaving(each.first, scene); });
+}
+
+const char* Pool::cause_to_close(const Scene& scene) const {
+  const std::size_t live = scene.roll.live.size();
+  const std::size_t forced =
+      std::ranges::count_if(scene.leavers, [](const auto& each) { return each.second->is_forced; });
+  if (2 * forced > live) return "most hosts have been told to end";
+  // Every successor counts, since closing gives its berth back.
+  std::size_t room = ranks_.spares().ready().size() + state_.successions.size();
+  if (recovery_.min_ranks > 0) room += live - std::min<std::size_t>(live, recovery_.min_ranks);
+  if (forced <= room || recovery_.restarts > 0) return nullptr;
+  return "the ranks of a host that has been told to end have nowhere to go";
+}
+
+/// Only a save at which half leave waits for the folder.
+void Pool::make_half_leave(Scene& scene) {
+  const auto is_forced = [](const auto& each) { return each.second->is_forced; };
+  const auto first = std::ranges::find_if(scene.leavers, is_forced);
+  if (first == scene.leavers.end()) return;
+  std::size_t forced = std::ranges::count_if(scene.leavers, is_forced);
+  for (const Rank rank : scene.roll.live) {
+    if (forced >= scene.roll.live.size() / 2) return;
+    const Drain*& drain = scene.leavers[rank];
+    if (drain != nullptr && drain->is_forced) continue;
+    drain = first->second;
+    ++forced;
   }
-  return 2 * forced > scene.roll.live.size();
 }
 
 void Pool::let_go(const std::string& host, const Scene& scene) {

@@ -42,7 +42,7 @@ class Pool {
   std::optional<std::string> hand_over(Rank rank);
   /// For a job that begins a new stage without them.
   void drop_successors();
-  /// Most hosts have been told to end. So the job only saves, and is then to be ended.
+  /// The job cannot outlive the hosts that have been told to end. So it only saves, and then ends.
   [[nodiscard]] bool is_closing() const { return state_.is_closing; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   /// The job has ended, which frees all its hosts.
@@ -115,7 +115,10 @@ class Pool {
   void take_notices(const Scene& scene);
   /// Whether the plan has been applied to its process.
   [[nodiscard]] bool is_leaving(Rank rank, const Scene& scene) const;
-  [[nodiscard]] bool may_close(const Scene& scene) const;
+  [[nodiscard]] bool is_any_leaving(const Scene& scene) const;
+  /// Null if the job may outlive the hosts that have had SIGTERM.
+  [[nodiscard]] const char* cause_to_close(const Scene& scene) const;
+  static void make_half_leave(Scene& scene);
   /// For one that has had SIGTERM.
   void let_go(const std::string& host, const Scene& scene);
   void find_leavers(Scene& scene);

@@ -75,7 +75,7 @@ class RemoteRanks final : public Ranks {
   [[nodiscard]] bool is_draining(const std::string& host) const { return draining_.contains(host); }
   bool is_fit(const Berth& spare);
   /// For a job that is closing. Any heir would be about to leave too, and none would give a status.
-  void stay_in_office() { stays_in_office_ = true; }
+  void stay_in_office(bool stays) { stays_in_office_ = stays; }
   /// With those of `slots` that are on it. It is away until it has an agent.
   void add_host(const std::string& host, const std::vector<HostSlot>& slots);
   /// Starts an agent there, if that is this process's task.
