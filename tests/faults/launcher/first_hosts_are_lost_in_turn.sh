@@ -4,7 +4,7 @@
 # `retire` must find it.
 source "$(dirname "$0")/../harness/agents.sh"
 list_hosts 7
-export STEPS=200
+export STEPS=300 WATCHES=1
 options=(--restart --min-ranks 3 --spare-hosts 2 --job-dir job)
 for host in 1 2 3 4 5 6 7; do start_agent $host; done
 expect agent1.log '^\[1\] view 1 of 5'
@@ -16,8 +16,9 @@ kill -s TERM "${agents[3]}"
 within 3 gone "${agents[3]}" || bug "the supervisor's agent stays after SIGTERM"
 within 3 grep -qs 'view 3 of 4' agent7.log || bug "no view after the handover: $(grep -h '^landfall' agent?.log)"
 ip link set v1 master bridge0 && start_agent 1 again.log
-within 10 has agent7.log '198.18.5.1 is ready|joins the job on 198.18.5.1' || bug "the first host is not back: $(<again.log)"
+# The rank that was left out waits there. This program heeds no notice, so that rank comes in only when the view ends.
+within 10 test -e notice.1 || bug "the first host is not back: $(<again.log)"
 landfall retire job --ranks 1 || bug "retire does not find the job"
 within 10 has agent7.log 'rank 1 is out of .* or was retired' || bug "the supervisor has missed the retirement"
-expect_success 3 1 2 4 6 7  # The host that is back may have been promised to the rank that was left out.
+expect_success 4 1 2 4 6 7
 holds "three supervisors in turn"

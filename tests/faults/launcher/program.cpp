@@ -95,7 +95,7 @@ int talk(const Node& node) {
   return 0;
 }
 
-// STEPS steps of 50 ms in views, with a commit after each.
+// STEPS steps of 50 ms in views, with a commit after each. Rank WATCHES marks a notice.
 int commits(const Node& node) {
   in_views(node, [&](const View& view) {
     std::printf("view %lu of %zu\n", view.number(), view.members().size());
@@ -104,6 +104,7 @@ int commits(const Node& node) {
       sleep_for(50ms);
       barrier(view.collectives());
       commit(view, ++step);
+      if (node.rank() == number("WATCHES", -1) && view.notice()) mark("notice", node.rank());
     }
   });
   mark("part", node.rank());
