@@ -46,3 +46,9 @@ Three alternating runs each, in the order taken.
 - **An urgent channel gains nothing in the graph here,** and perhaps a third under tiles, at a lower goodput. Every packet waits for the tunnel's own process, which competes
   with the workers, and the clocks agree only within 1 to 3 ms. So these machines cannot show a tail of 0.4 ms.
 - **Forced shards lose 7%.** One thread carries 55,000 records a second with ease, so the limit lies elsewhere, probably in the tunnel. That is why an engine splits only under overload.
+
+## The next question: 4,096 ranks
+
+One host can start 4,096 ranks, but loses some as soon as they all wait for each other. So it cannot say whether the main job runs on that many, and outlives
+the loss of the keeper's machine, a drain and an addition there. 128 machines of 4 cores hold 32 ranks each, which is 8 on a core and 500 MB a rank: fewer would repeat
+the one host's crowding. Three more are spares, and one is added. The graph has 10 million tasks, and its tiles are shrunk to fit.
