@@ -144,6 +144,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [The main job on 512 machines](on-512-machines.md)
 - [Where the time goes](where-the-time-goes.md)
 - [What faults cost on separate machines](faults-on-machines.md)
+- [Takeovers, drains, shards and urgent channels on separate machines](a-changing-pool-on-machines.md)
 
 ## Fixing
 

@@ -187,6 +187,7 @@ names, so search the whole page too.
 - [In C, a block beside a larger pin was saved as the whole pin](c-pin-overrides-its-block.md)
 - [In C, a save's `released` could run after its context had been freed](c-released-outlives-its-context.md)
 - [A save that fails deletes a backup's lone draft (open)](drafts-01-failed-save-deletes-a-lone-draft.md)
+- [A job that was told to end lost the work since its last save to the folder](drains-01-last-save-misses-the-folder.md)
 - [A save whose files failed at their close was confirmed](failed-close-was-confirmed.md)
 - [A save was confirmed although one rank's writes stayed private](folders-01-private-writes.md)
 - [Ranks that left early, without `finish`, failed the job](folders-05-early-leavers.md)
@@ -298,6 +299,8 @@ names, so search the whole page too.
 - [The launcher dropped output on a non-blocking pipe](121-output-on-nonblocking-pipe.md)
 - [`run --hosts` accepted a secret file that all could read](128-hosts-open-secret.md)
 - [`run --hosts` waited for ever for a host that had died](146-host-dies-under-ssh.md)
+- [A rank was moved to a spare that had been drained](drains-02-drained-spare-gets-a-rank.md)
+- [After a takeover, `add` waited for the agent of a drained host](drains-03-add-waits-for-an-old-agent.md)
 - [A spare took a living script's rank, or failed before its stage began](gates-03-spares-between-stages.md)
 - [A spare forked an old copy of the log](keeper-07-spare-forks-an-old-log.md)
 - [Ctrl-Z ended a job on several hosts](launcher-06-ctrl-z.md)
