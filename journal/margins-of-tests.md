@@ -27,3 +27,16 @@ four cores. It took an empty message on a later tag as proof that 400 earlier se
 message can overtake them, which no promise forbids: at the failures only 33 or 187 KiB of the budget of 256 were
 used, and the refusal always followed. The test now waits for the refusal before it posts the send that it is
 about, and passed 480 of 480. Its limit and its sizes are unchanged.
+
+## The tests of takeovers and drains
+
+A model-made check, shaken, on four cores that other work shared.
+
+| Test | Seen | Cause, and what was done |
+|---|---|---|
+| `pool/stages_follow_the_pool` | 3 of 5 runs: the first stage ended too soon | Its 120 steps took 7 s however slow the logins were. Now the script tells it when to hurry. 13 of 13 |
+| `launcher/first_hosts_are_lost_in_turn` | Rarely 3 parts for 4, so it had come to accept 3 | Its program heeds no notice, so a returned rank comes in only if it is in `join` when the view ends. Now the script waits for the notice, and demands 4 |
+| The same | 1 of 24: the handover took over 3 s | Alone it takes 1.0 s, of which 0.6 s are two waits for the dead hosts that come first in line. A trace showed no other long wait. With 16 shaken copies beside 8 others it took 1.2 to 3.0 s, most of the spread in the new supervisor's start. Unchanged |
+
+The voters could say which hosts are silent, and save those 0.6 s. That was not built, since each change of the voters is a
+record for every agent.
