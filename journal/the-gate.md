@@ -226,3 +226,23 @@ median and the worst. The hypervisor took 0.7 of a core, and the cores waited fo
 |incast, s|1.38 1.45|1.34 1.40|
 |capped-flows, s|0.777 0.806|0.778 0.857|
 |path-2ms, s|1.18 1.21|1.15 1.16|
+
+## 670c6c0d against 00bbf9f0: no verdict
+
+Three alternating passes a side, on a starved host. The cores waited for the hypervisor for 563 to 1,059 s in each of the first
+five passes. The old version's runs are thus worthless: `seismic-8x4-long` took 11.9, 9.27 and 14.1 s. Two of the new version's
+passes, which also ran peers and floors, were cut off at 210 s with no output. Its last waited 62 s, and is the only usable one.
+No run of the four complete passes failed, and their digests' last four digits and residuals agreed. These are its single runs.
+
+| `fat`, thousands a second | Landfall | `ucx-sleep-8-by-peer` | `ucx-spin-4-by-peer` | Floor |
+|---|---|---|---|---|
+| `150us` | 221 | 184 | 187 | 236 |
+| `50us` | 526 | 298 | 190 | 646 |
+| `64-peers` | 210 | 180 | 177 | 226 |
+| `32k` | 86.6 | 83.5 | 72.7 | 105 |
+| `one-tag` | 209 | 180 | 176 | 236 |
+| `tiles`, and their Gbit/s | 171, 25 | 149, 25 | 119, 19 | 196, 25 |
+
+Worse than 4b0cafc5's medians on another, quiet host, and to be run again: `seismic-2x16-long` 7.23 s (5.96), `seismic-8x4-long`
+6.54 (5.92), `chain-record` 1.29 (1.00), `chain-200k` 0.597 (0.409), `one-tag-one-peer` 0.570 M/s (0.744), and by 10 to 18%
+`chain-1700k`, `rate-1k`, `rate-3-senders`, both `bulk` rows and both `lsqr` rows. `early` was 28.6 MiB, against 54 to 67.
