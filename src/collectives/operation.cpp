@@ -67,8 +67,14 @@ Callback Operation::in_turn(Callback step) {
 void Operation::run_due_steps() {
   const protocol::AllocationScope scope(
       true);  // As on the control thread, which usually does this.
-  for (std::size_t entries = entries_; entries > 0; entries = entries_ -= entries)
+  detail::take_over_at(&entries_);
+  for (std::size_t entries = entries_; entries > 0; entries = leave(entries))
     due_steps_.take().run_all();
+}
+
+std::size_t Operation::leave(std::size_t entries) {
+  detail::hand_over_at(&entries_);
+  return entries_ -= entries;
 }
 
 /// A receive that nobody answers costs no socket, and fails when any member is lost: that covers
@@ -96,7 +102,7 @@ void Operation::Beginning::run() noexcept {
   });
   if (self->setting_.opening_tag) self->end_turn();
   // A later step may push to the ready queue, whose lock a poster may hold.
-  if (--self->entries_ == 0) return;
+  if (self->leave(1) == 0) return;
   const protocol::AllocationScope scope(true);
   detail::run_inner(self->channel(), [self] { self->run_due_steps(); });
 }

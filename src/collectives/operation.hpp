@@ -141,6 +141,8 @@ class Operation : public std::enable_shared_from_this<Operation> {
   detail::Extras extras() { return {.alarm = &alarm_, .is_inner = true}; }
   Callback in_turn(Callback step);
   void run_due_steps();
+  /// Counts these entries as served, and returns how many are left. At none, any thread may enter.
+  std::size_t leave(std::size_t entries);
 
   void take_step(const Completion& done, auto&& next) {
     if (!done.ok()) handle_failure(done);
