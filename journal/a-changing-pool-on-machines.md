@@ -51,4 +51,27 @@ Three alternating runs each, in the order taken.
 
 One host can start 4,096 ranks, but loses some as soon as they all wait for each other. So it cannot say whether the main job runs on that many, and outlives
 the loss of the keeper's machine, a drain and an addition there. 128 machines of 4 cores hold 32 ranks each, which is 8 on a core and 500 MB a rank: fewer would repeat
-the one host's crowding. Three more are spares, and one is added. The graph has 10 million tasks, and its tiles are shrunk to fit.
+the one host's crowding. Two more are spares, and one is added. The tiles are shrunk to fit.
+
+### What 4,096 ranks showed
+
+These are three single runs of d476e439, with an agent started on each machine. The graph had 40 million tasks, with `--block-scale 0.01`, and each rank one worker.
+
+| Run | Outcome |
+|---|---|
+| With `--restart` and two spares | **No view began in two minutes,** and I ended it |
+| With `--min-ranks` alone | 45.9 s, after 16.3 s to start. The digest was `ade11f274c1b061b`, and the status 0. A record took 2.2 ms, and 23 at the p99 |
+| The same with a checkpoint every 8 s, the first machine destroyed, a drain and an addition | The same digest after 107 s, on 4,033 ranks. Every agent that stayed gave 0 |
+
+So the job runs at this size, and outlives all three. But the control plane does not yet do so in good time:
+
+1. **Moving a host's ranks makes a storm.** One machine was retired at the start; its host had taken about half of its cores. Each of its 32 successors then called all 4,096 ranks,
+   in the roll call. The spare made 565,000 calls and repeated 1.8 million SYNs, which filled its tunnel. After 43 s it was given up, and the next spare got the same ranks.
+   Meanwhile all other ranks waited for a view, though the manual allows a restart 10 s. The roll call has to go.
+2. **A healthy keeper's machine was lost at the start** of the third run. Another agent took over 15 s before that machine was destroyed, and its 32 ranks were retired.
+   So the destruction hit a machine that was already out, and **the loss of a working keeper is not shown at this size.** I did not see why it fell silent. In the first run,
+   its tunnel and the machine's own network process took 1.4 cores, and the supervisor's process 0.7.
+3. **Four saves failed** with "the job's keeper does not answer", and no ordinary save is logged as done. The keeper then ran beside 32 busy ranks on 4 cores. This is not traced.
+4. **Changes are slow.** The drained machine could be switched off after 14 s, and the job stood still for 17 s, of which 9.4 were reading. The added rank joined after 56 s,
+   and the job then stood still for 13 s.
+5. About 290 links were reported as dead and got detours, from the start on. The calm run had none.
