@@ -522,6 +522,7 @@ names, so search the whole page too.
 - [A group's multicast to any rank waited for the whole job](new-multicast-to-any.md)
 - [A full early budget hung a pair's barrier](programs-06-pairs-barrier.md)
 - [A collective failed with `peer_lost`, and no peer event matched](record-R43-a-barrier-ahead-of-its-event.md)
+- [ThreadSanitizer reported a race in a correct program's sum](sanitizer-misses-a-collectives-turn.md)
 - [A multicast hung when ranks shared hosts](store-01-multicast-hangs.md)
 - [50,000 multicasts revoked their channel](store-07-multicasts-use-limit.md)
 - [50,000 pending allreduces took 540 MiB](store-17-pending-allreduces.md)
