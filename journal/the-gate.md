@@ -246,3 +246,32 @@ No run of the four complete passes failed, and their digests' last four digits a
 Worse than 4b0cafc5's medians on another, quiet host, and to be run again: `seismic-2x16-long` 7.23 s (5.96), `seismic-8x4-long`
 6.54 (5.92), `chain-record` 1.29 (1.00), `chain-200k` 0.597 (0.409), `one-tag-one-peer` 0.570 M/s (0.744), and by 10 to 18%
 `chain-1700k`, `rate-1k`, `rate-3-senders`, both `bulk` rows and both `lsqr` rows. `early` was 28.6 MiB, against 54 to 67.
+
+### The suspects again, on a quiet host
+
+00bbf9f0 against 63fb25dd, in three alternating passes of `bench/gate`, with no floors or peers. The cores waited for the hypervisor for 0.4 to 1.8 s in the old passes, and for
+13, 0.8 and 7.7 s in the new. No run failed, and the digests' last four digits agreed. The gate's other rows have no quiet comparison.
+
+| Row | Old | New | Median |
+|---|---|---|---|
+| `fat-150us`, k/s | 215, 218, 218 | 220, 220, 216 | +1% |
+| Its p99, ms | 53, 7.2, 2.7 | 2.1, 2.0, 2.7 | |
+| `fat-50us`, k/s | 484, 464, 462 | 524, 526, 487 | **+13%** |
+| `fat-tiles`, k/s | 162, 164, 181 | 167, 174, 155 | Level |
+| Its tiles, Gbit/s | 21.2, 22.2, 19.3 | 25, 25, 25 | **+18%** |
+| `seismic-8x4-long`, s | 5.84, 5.86, 5.91 | 6.04, 5.95, 5.93 | +1.5%, apart but within the noise |
+| `seismic-2x16-long`, s | 6.29, 5.85, 6.09 | 6.21, 5.98, 6.55 | +2% |
+| `chain-record`, s | 0.96, 0.93, 1.10 | 0.91, 1.03, 0.95 | Level |
+| `chain-200k`, s | 0.404, 0.402, 0.463 | 0.398, 0.435, 0.453 | +8%, overlapping |
+| `chain-1700k`, s | 0.636, 0.633, 0.671 | 0.635, 0.672, 0.662 | +4%, overlapping |
+| `one-tag-one-peer`, M/s | 0.764, 0.770, 0.754 | 0.698, 0.654, 0.627 | **-14%, a loss** |
+| `rate-1k`, M/s | 0.868, 0.861, 0.785 | 0.838, 0.829, 0.762 | -4% |
+| `rate-3-senders`, M/s | 1.03, 1.00, 0.99 | 1.04, 1.01, 0.93 | Level |
+| `bulk-64k`, GB/s | 8.0, 6.7, 6.8 | 7.9, 7.0, 6.6 | Level |
+| `bulk-4m`, GB/s | 10.1, 11.3, 9.6 | 8.8, 9.9, 10.3 | Level |
+| `lsqr-large`, ms | 10.4, 10.4, 10.4 | 9.9, 9.4, 9.4 | **-9%, a gain** |
+| `lsqr-small`, ms | 1.32, 1.43, 1.37 | 1.37, 1.32, 1.41 | Level |
+| `popular-tiles`, s | 1.35, 1.38, 1.42 | 1.34, 1.40, 1.35 | Level |
+| `link-out-8x4`, s | 1.89, 1.85, 1.94 | 1.81, 1.80, 1.84 | **-4%, a gain** |
+
+The loss of `one-tag-one-peer` is not traced. Timing 4976dc7c would say whether it came before the work on the shards, or with it.
