@@ -3,6 +3,9 @@
 #include "landfall/node.hpp"
 #include "replay/messenger.hpp"
 
+// Today's callbacks refer to this, and the earlier library does not define it.
+constinit thread_local const landfall::TaskGroups* landfall::TaskGroups::innermost_ = nullptr;
+
 namespace landfall::bench {
 namespace {
 
