@@ -13,7 +13,7 @@ from comparison.paths import EARLIER_BUILDS, PLAN, PROGRAMS, RELEASE_PROGRAMS
 LANDFALL = "landfall"
 # The last release runs its own scenarios, since today's headers do not fit its sources.
 RELEASE = "release"
-RELEASE_NAME = "0.3"
+RELEASE_NAME = "0.5"
 PLAIN_MPI = "mpi-plain"
 SYSTEMS = ("mpi", "ucx", "zeromq")
 

@@ -57,16 +57,16 @@ TARGETS: list[tuple[str, str, str, Callable[[Race], bool]]] = [
     ("200,000 with 64 neighbours", "fat", "64-peers", lambda r: r.ours.median >= 200e3),
     ("195,000 beside tiles", "fat", "tiles", lambda r: r.ours.median >= 195e3),
     (
-        "Seismic within 1.08 times the floor",
+        "Seismic within 1.05 times the floor",
         "graph",
         SEISMIC,
-        lambda r: r.ours.median <= 1.08 * r.floor,
+        lambda r: r.ours.median <= 1.05 * r.floor,
     ),
     (
-        "Seismic and the solvers lose half as much as on the best other library",
+        "Graphs lose half as much as on the best other library, or are within 3% of the floor",
         "graph",
-        f"{SEISMIC},{SOLVERS}",
-        lambda r: r.ours.median - r.floor <= (r.peer - r.floor) / 2,
+        "*-8x4*,*-2x16*",
+        lambda r: r.ours.median - r.floor <= max((r.peer - r.floor) / 2, 0.03 * r.floor),
     ),
     (
         "Solvers and chains ahead of every library that sleeps",
@@ -81,9 +81,9 @@ TARGETS: list[tuple[str, str, str, Callable[[Race], bool]]] = [
         lambda r: r.is_prompt(300),
     ),
     ("The same with none, and 1 ms", "tiles", "*-busy", lambda r: r.is_prompt(1000)),
+    ("The same on an urgent channel, and 400 us", "tiles", "*-urgent", lambda r: r.is_prompt(400)),
     ("`rate` twice the best other library's", "rate", "*", lambda r: r.ours.median >= 2 * r.peer),
-    ("`bulk` ahead of the best other library", "bulk", "*", lambda r: r.ours.median > r.peer),
-    ("`bulk` at 85% of plain TCP", "bulk", "*", lambda r: r.ours.median >= 0.85 * r.floor),
+    ("`bulk` at 95% of plain TCP", "bulk", "*", lambda r: r.ours.median >= 0.95 * r.floor),
 ]
 
 

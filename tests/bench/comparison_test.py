@@ -69,9 +69,9 @@ class FiguresTest(unittest.TestCase):
     def test_targets_are_judged_by_the_latest_medians(self) -> None:
         outcomes = targets.outcomes(figures.parse(self.SAVED))
         self.assertIn(
-            "|Seismic within 1.08 times the floor|**Missed** on `seismic-8x4-long`|", outcomes
+            "|Seismic within 1.05 times the floor|**Missed** on `seismic-8x4-long`|", outcomes
         )
-        self.assertIn("|`bulk` at 85% of plain TCP|Not measured|", outcomes)
+        self.assertIn("|`bulk` at 95% of plain TCP|Not measured|", outcomes)
 
     def test_a_faulty_line_is_named(self) -> None:
         with self.assertRaisesRegex(ValueError, "line 2"):
