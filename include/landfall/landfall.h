@@ -192,6 +192,9 @@ LANDFALL_API landfall_code landfall_worker_cores(const landfall_options* options
 LANDFALL_API landfall_code landfall_join(const landfall_options* options, landfall_queue* queue,
                                          landfall_node** node);
 LANDFALL_API uint32_t landfall_generation(const landfall_node* node);
+/// As `Node::note_work`: a task that should have taken so long has ended. `label` may be null.
+LANDFALL_API void landfall_note_work(const landfall_node* node, int64_t expected_ns,
+                                     int64_t spent_ns, const char* label);
 LANDFALL_API landfall_code landfall_drain(const landfall_node* node, landfall_callback callback,
                                           void* context);
 /// Closes the node, whatever it returns. An error is the first failure among the sends and receives

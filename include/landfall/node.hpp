@@ -99,6 +99,18 @@ class LANDFALL_API Node : public Channel {
   /// at a time.
   void inspect(Function<void(Snapshot)> callback) const;
 
+  /// Says that a task has ended, which should have taken `expected` and took `spent` on the wall
+  /// clock. By that a job tells a slow host from a busy one, and moves its ranks to a spare.
+  ///
+  /// Only the ratio between hosts counts, so `expected` may be any measure of the task's cost that
+  /// is the same on all. Leave waits for other ranks out of `spent`. A task whose `expected` is not
+  /// positive is ignored. Any thread may call it, and it takes no lock and makes no system call.
+  ///
+  /// `landfall trace` shows a task that has a `label`, of which 23 bytes are kept. While that
+  /// records, such a call costs as much as a post.
+  void note_work(std::chrono::nanoseconds expected, std::chrono::nanoseconds spent,
+                 std::string_view label = {}) const noexcept;
+
   /// For a scheduler whose idle workers should sleep on this node's sockets: one for each worker.
   /// It holds two descriptors, and may outlive the node. Throws `Exception` if it cannot have them.
   [[nodiscard]] std::unique_ptr<IdleWait> make_idle_wait() const;

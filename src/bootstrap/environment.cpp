@@ -333,6 +333,16 @@ std::chrono::milliseconds join_timeout_from_environment() {
   return timeout;
 }
 
+std::chrono::milliseconds slow_after_from_environment() {
+  std::chrono::milliseconds time = std::chrono::seconds(45);
+  read({"LANDFALL_SLOW_AFTER"}, time);
+  if (time.count() != 0 && (time < std::chrono::seconds(1) || time > std::chrono::hours(24))) {
+    throw Exception(ErrorCode::invalid_argument,
+                    "LANDFALL_SLOW_AFTER must be from 1 s to a day, or 0 to drain no slow host");
+  }
+  return time;
+}
+
 /// Inside an allocation, another launcher's ranks inherit Slurm's variables from the batch script
 /// or from that launcher's daemons. They then say nothing about this process.
 bool is_under_another_launcher() {

@@ -48,5 +48,7 @@ std::uint32_t shards_from_environment();
 /// For a launcher, whose other variables may be valid only on the ranks' hosts.
 std::chrono::milliseconds peer_timeout_from_environment();
 std::chrono::milliseconds join_timeout_from_environment();
+/// LANDFALL_SLOW_AFTER: for how long a host must be slow to be drained. 0: none is.
+std::chrono::milliseconds slow_after_from_environment();
 
 }  // namespace landfall::bootstrap

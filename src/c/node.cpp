@@ -28,6 +28,14 @@ uint32_t landfall_generation(const landfall_node* node) {
   return node != nullptr ? unwrap(node).generation() : 0;
 }
 
+void landfall_note_work(const landfall_node* node, int64_t expected_ns, int64_t spent_ns,
+                        const char* label) {
+  using std::chrono::nanoseconds;
+  if (node == nullptr) return;
+  unwrap(node).note_work(nanoseconds(expected_ns), nanoseconds(spent_ns),
+                         label != nullptr ? label : "");
+}
+
 const landfall_channel* landfall_node_channel(const landfall_node* node) {
   return node != nullptr ? c_channel(unwrap(node)) : nullptr;
 }

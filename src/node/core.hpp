@@ -61,6 +61,10 @@ class Core : public std::enable_shared_from_this<Core> {
   /// False if it has been refused. Unless it has matched already, it keeps its place on its tag.
   bool validate(Draft& operation, bool has_matched = false);
 
+  void trace_task(std::string_view label, std::chrono::nanoseconds spent) noexcept {
+    observers_.trace_task(label, spent);
+  }
+
   /// What `Sources::any()` stands for: the members of the newest view, if that leaves a rank out.
   Sources members();
   void set_members(const std::vector<Rank>& members);
@@ -81,6 +85,7 @@ class Core : public std::enable_shared_from_this<Core> {
   std::atomic<bool> has_checkpoints = false;
   const std::shared_ptr<HandlerGate> handler_gate = std::make_shared<HandlerGate>();
   SumThreads sum_threads;
+  WorkMeter work;
   ViewAgent views;
   net::ControlLoop loop;
   std::weak_ptr<void> handover;  ///< Of the copies of checkpoints.
@@ -95,7 +100,7 @@ class Core : public std::enable_shared_from_this<Core> {
   std::mutex leaving_mutex_;
   Function<void()> before_leaving_;
   Refusals refusals_{loop};
-  Observers observers_{loop, views};
+  Observers observers_{loop, views, work};
   os::Thread thread_;
   std::once_flag joined_;
   std::atomic<bool> closing_ = false;

@@ -96,6 +96,12 @@ void Node::inspect(Function<void(Snapshot)> callback) const {
       });
 }
 
+void Node::note_work(std::chrono::nanoseconds expected, std::chrono::nanoseconds spent,
+                     std::string_view label) const noexcept {
+  core_->work.add(expected, spent);
+  if (!label.empty()) core_->trace_task(label, spent);
+}
+
 std::unique_ptr<IdleWait> Node::make_idle_wait() const {
   try {
     return core_->loop.make_idle_wait();

@@ -1,6 +1,10 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <chrono>
+#include <string>
+#include <vector>
 
 #include "os/descriptor.hpp"
 
@@ -20,6 +24,15 @@ struct ThreadTimes {
     return {after.running - before.running, after.waiting - before.waiting};
   }
 };
+
+struct ThreadAccount {
+  pid_t id = 0;
+  std::string name{};
+  ThreadTimes times{};  ///< Since it began.
+};
+
+/// Of this process. Empty without /proc.
+std::vector<ThreadAccount> accounts_of_threads();
 
 /// The kernel's account of the thread that makes this. Any thread may read it.
 class ThreadTimer {

@@ -6,6 +6,7 @@
 
 #include "landfall/types.hpp"
 #include "wire/layout.hpp"
+#include "wire/work.hpp"
 
 // What `landfall top` and `landfall trace` ask of a rank, and what it answers.
 namespace landfall::wire {
@@ -37,6 +38,7 @@ struct Activity {
   std::uint64_t active = 0;   ///< Samples in which some worker was not asleep.
   std::uint64_t messages = 0;
   std::uint64_t pending_operations = 0;  ///< At present.
+  Work work{};
 };
 
 /// Of the connections to one peer, in the direction towards it.
@@ -65,7 +67,8 @@ struct TracedTransfer {
   Rank peer = 0;
   std::uint32_t channel = 0;
   std::array<char, 24> label{};
-  std::uint16_t is_send = 0;
+  std::uint8_t is_send = 0;
+  std::uint8_t is_task = 0;  ///< It is one of the program's, with only a label, a start and an end.
   std::uint16_t is_internal = 0;  ///< A step of a collective or the store, which chose its tag.
   std::uint32_t error_code = 0;
 };

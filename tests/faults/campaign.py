@@ -18,7 +18,7 @@ from time import monotonic as now
 from time import sleep
 
 from changing_pool import begin, launch, make_pool, said, succeed, switch_on, text
-from ssh_hosts import pids, power_off, sh
+from ssh_hosts import address, pids, power_off, sh
 from verdicts import bug, holds, need, note
 
 SEED = int(os.environ.get("SEED", "1"))
@@ -26,6 +26,7 @@ VIEW = r"view \d+: (\d+) ranks go on with (\d+) tasks"
 PROGRESS = r"(?:saved|go on with) (\d+) tasks"
 SECONDS_OF_A_TASK = 200e-6
 TASKS_A_SECOND = 1500
+SECONDS_TO_LEAVE_A_SLOW_HOST = 180
 
 
 @dataclass
@@ -33,9 +34,8 @@ class Size:
     hosts: int
     spares: int
     seconds: int  # Of a calm run, roughly.
-    drains: int  # Besides one of a quarter of the hosts, and one of the slowed host.
+    drains: int  # Besides one of a quarter of the hosts.
     kills: int
-    slow_seconds: float
     most_over_calm: float | None
 
 
@@ -73,6 +73,7 @@ class Run:
         replay = f"{which('landfall')} replay parts --workers 1 --memory 128MiB --json"
         levels = f"--checkpoint-every 4 --checkpoint-dir {name}-saves --folder-every 30"
         self.began = now()
+        self.slowed: str | None = None
         sh(f"""rm -rf job job.log; landfall run --detach --job-dir {name} --hosts hosts {options} \
                    -- {replay} {levels}; cp -a {name} job""")
         self.follower = launch("landfall attach job")
@@ -129,18 +130,18 @@ class Run:
         sh(f"ip link set v{host} master br0")
 
     def slow_down(self) -> None:
-        """To a third of its speed, until it is drained."""
+        """To a third of its speed, until the job has left it by itself. Then it is mended."""
         host = self.workers()[0]
-        processes, until = ranks_on(host), now() + self.size.slow_seconds
-        command = None
-        while command is None or command.poll() is None:
-            if command is None and now() > until:
-                command = begin("drain", [host], "--within 60")
+        processes, until = ranks_on(host), now() + SECONDS_TO_LEAVE_A_SLOW_HOST
+        while any(Path(f"/proc/{pid}").exists() for pid in processes):
+            if now() > until:
+                bug(f"seed {SEED}: the job stays on a slow host; the launcher said {said()[-5:]}")
             send(processes, signal.SIGSTOP)
             sleep(0.04)
             send(processes, signal.SIGCONT)
             sleep(0.02)
-        succeed(command)
+        self.slowed = address(host)
+        self.wait(lambda: f"left the slow host {self.slowed}\n" in text(), "the slow host's drain")
         begin("add", [host])
 
     def lose_the_keepers_host(self) -> None:
@@ -175,6 +176,8 @@ class Run:
             sleep(0.1)
         if self.follower.returncode != 0 or f'"digest":"{digest}"' not in text():
             bug(f"seed {SEED}: the job gave {self.follower.returncode}: {text()[-600:]}")
+        if blamed := set(re.findall(r"(\S+) is slow: ", text())) - {self.slowed}:
+            bug(f"seed {SEED}: the healthy hosts {blamed} were taken for slow")
         return now() - self.began
 
 

@@ -142,6 +142,25 @@ TEST(Trace, HasEachStepOfATransferAndAnArrowBetweenItsEnds) {
   EXPECT_LT(tail["ts"], head["ts"]);
 }
 
+TEST(Trace, HasTheTasksThatHaveALabel) {
+  Scenario job({.ranks = 2, .configure = [](Options& options) { options.trace = true; }});
+  job.start([&](Node& node) {
+    block_on_success([&](auto then) { node.barrier(std::move(then)); });
+    node.note_work(1ms, 3ms);
+    if (node.rank() == 1) node.note_work(1ms, 2ms, "shot 17, whose name is too long");
+    job.mark("done");
+    job.await("seen");
+  });
+  job.await("done", 2);
+  const json events = trace_of(job, {"--past", "--seconds=10"});
+  job.mark("seen");
+  const std::vector<json> tasks = events_with(events, "name", "shot 17, whose name is ");
+  ASSERT_EQ(tasks.size(), 1);
+  EXPECT_EQ(tasks[0]["dur"], 2000);
+  EXPECT_EQ(tasks[0]["pid"], 2);
+  EXPECT_THAT(events_with(events, "name", ""), testing::IsEmpty());
+}
+
 TEST(Trace, HasTheChunksThatTheStoreMoves) {
   constexpr std::size_t size = 1 << 20;
   Scenario job({.ranks = 2, .configure = [](Options& options) { options.trace = true; }});

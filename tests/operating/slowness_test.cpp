@@ -27,6 +27,12 @@ class Load : public testing::Test {
     }
   }
 
+  /// All estimates are too high by half.
+  void report_work() {
+    job.seconds = 2;
+    for (RankLoad& rank : job.ranks) rank.work = {2'000'000'000, 1'200'000'000, 800'000'000};
+  }
+
   [[nodiscard]] std::string screen() const { return draw_top(job, find_slowness(job), 8); }
 
   JobLoad job{.size = 8};
@@ -43,14 +49,35 @@ TEST_F(Load, ThatIsEvenBlamesNobodyHoweverHeavy) {
 
 TEST_F(Load, BlamesTheRankThatDoesNotWait) {
   job.ranks[3].waiting = 0.05;
-  EXPECT_THAT(screen(), HasSubstr("Rank 3 is slow: it waits for others 5%"));
+  EXPECT_THAT(screen(), HasSubstr("Rank 3 is slow or has more work: it waits for others 5%"));
+}
+
+TEST_F(Load, SparesAHubWhoseTasksWaitOnlyForItsTransfers) {
+  report_work();
+  job.ranks[3].waiting = 0.05;
+  job.ranks[3].work = {2'000'000'000, 1'500'000'000, 2'000'000'000, 1'000'000'000, 1'000'000'000};
+  EXPECT_THAT(find_slowness(job).ranks, testing::IsEmpty());
+  EXPECT_THAT(screen(), HasSubstr("Rank 3 keeps pace, but has more work"));
+}
+
+TEST_F(Load, NamesTheRankWhoseTasksLagAndNotTheHub) {
+  report_work();
+  job.ranks[3].waiting = 0.05;
+  job.ranks[5].work = {2'000'000'000, 900'000'000, 1'800'000'000, 1'200'000'000};
+  const Json top = top_as_json(job, find_slowness(job), 8);
+  ASSERT_EQ(top["slow_ranks"].size(), 1);
+  EXPECT_DOUBLE_EQ(top["slow_ranks"][0]["slowdown"], 3);
+  EXPECT_EQ(top["busy_ranks"][0]["rank"], 3);
+  EXPECT_THAT(screen(), HasSubstr("Rank 5 is slow: its tasks take 3.0 times as long"));
 }
 
 TEST_F(Load, BlamesARankWhoseDelayHasReachedOnlyItsNeighbours) {
   for (RankLoad& rank : job.ranks) rank.waiting = rank.rank < 2 ? 0.5 : 0.05;
   for (LinkLoad& link : job.links) link.awaited = link.from < 2 && link.to == 3 ? 0.5 : 0.02;
-  EXPECT_THAT(screen(), HasSubstr("Rank 3 is slow: it waits for others 5% of the time, against "
-                                  "50% for ranks that wait for it"));
+  EXPECT_THAT(
+      screen(),
+      HasSubstr("Rank 3 is slow or has more work: it waits for others 5% of the time, against "
+                "50% for ranks that wait for it"));
   EXPECT_EQ(find_slowness(job).ranks.size(), 1);
 }
 
@@ -68,12 +95,12 @@ TEST_F(Load, SparesARankWhoseFewSamplesProveNothing) {
 
 TEST_F(Load, BlamesTheRankWithoutAFreeWorker) {
   job.ranks[3].busy = 1;
-  EXPECT_THAT(screen(), HasSubstr("Rank 3 is slow: it has no free worker"));
+  EXPECT_THAT(screen(), HasSubstr("Rank 3 is slow or has more work: it has no free worker"));
 }
 
 TEST_F(Load, BlamesTheRankWhoseWorkersNeverSleep) {
   job.ranks[3].awake = 1;
-  EXPECT_THAT(screen(), HasSubstr("Rank 3 is slow: its workers are awake"));
+  EXPECT_THAT(screen(), HasSubstr("Rank 3 is slow or has more work: its workers are awake"));
 }
 
 TEST_F(Load, BlamesALongRoundTripButNotADelayedAcknowledgement) {

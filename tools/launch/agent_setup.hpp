@@ -30,6 +30,7 @@ struct AgentSetup {
   std::uint16_t port = 0;
   /// For how long the agent and the supervisor outlast each other's silence, in seconds.
   std::uint32_t patience = 0;
+  std::uint32_t slow_after_ms = 0;  ///< See `slow_after`.
 
   std::uint32_t place = 0;    ///< Which of the job's agents this is.
   std::uint32_t attempt = 0;  ///< Counts those that the launcher has started in that place.
@@ -56,6 +57,10 @@ struct AgentSetup {
   /// What `attach` has had of each file of output.
   std::map<std::string, std::uint64_t> printed;
 
+  /// For how long a host must be slow to be drained. 0: none is.
+  [[nodiscard]] std::chrono::milliseconds slow_after() const {
+    return std::chrono::milliseconds(slow_after_ms);
+  }
   [[nodiscard]] bool is_lasting() const { return !names.empty(); }
   [[nodiscard]] bool is_detached() const { return !record.empty(); }
   /// By which `landfall status` finds a lasting job. It may be empty.

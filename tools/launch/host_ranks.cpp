@@ -11,6 +11,7 @@
 #include "bootstrap/environment.hpp"
 #include "bootstrap/moves.hpp"
 #include "bootstrap/notes.hpp"
+#include "bootstrap/work_file.hpp"
 #include "launch/printing.hpp"
 #include "launch/ranks.hpp"
 #include "launch/receipt.hpp"
@@ -93,6 +94,8 @@ Environment HostRanks::variables_of(Rank rank, const Child& child) const {
   variables["LANDFALL_SECRET_FILE"] = folder / "secret";
   variables["LANDFALL_HOSTS"] = folder / "hosts";
   if (setup_.is_lasting()) variables["LANDFALL_KEEPER"] = folder / "keeper";
+  variables[bootstrap::WorkFile::variable] = file_of(rank, "work");
+  variables["LANDFALL_SLOW_AFTER"] = fmt::format("{}ms", setup_.slow_after_ms);
   variables[bootstrap::moves_variable] = folder / "moves";
   if (variables["LANDFALL_SIZE"] != "1") variables[bootstrap::meeting_variable] = folder / "hosts";
   return variables;
@@ -139,7 +142,8 @@ std::array<os::Descriptor, 2> HostRanks::open_streams(Rank rank, Child& child) c
 }
 
 void HostRanks::spawn(Rank rank, Child& child) {
-  for (const char* ending : {"notes", "notes.stage", "out"}) fs::remove(file_of(rank, ending));
+  for (const char* ending : {"notes", "notes.stage", "out", "work"})
+    fs::remove(file_of(rank, ending));
   const auto childs_ends =
       setup_.is_task ? std::array<os::Descriptor, 2>{} : open_streams(rank, child);
   child.process.emplace(ProcessSpec{.command = setup_.command,
@@ -245,13 +249,31 @@ void HostRanks::look_after() {
       link_.send({Kind::stopped, rank, child.number, 0, word});
   }
   if (Clock::now() >= next_mending_) mend_files();
+  if (setup_.slow_after_ms > 0 && Clock::now() >= next_work_report_) report_work();
+}
+
+void HostRanks::report_work() {
+  next_work_report_ = Clock::now() + bootstrap::WorkFile::period(setup_.slow_after());
+  for (auto& [rank, child] : children_) {
+    const std::optional<wire::Work> total = bootstrap::WorkFile::read(file_of(rank, "work"));
+    if (!total || !heeds_notices(rank)) continue;
+    const wire::Work told = std::exchange(child.told_work, *total);
+    // The next program of a script begins at zero.
+    if (total->elapsed_ns <= told.elapsed_ns || total->expected_ns <= told.expected_ns ||
+        total->spent_ns <= told.spent_ns)
+      continue;
+    link_.send({Kind::work, rank, child.number, 0, 0, wire::pack(*total - told)});
+  }
+}
+
+bool HostRanks::heeds_notices(Rank rank) const {
+  const auto notes = bootstrap::Notes::parse(contents_of(file_of(rank, "notes")));
+  return notes.has(bootstrap::Note::heeds_notices);
 }
 
 bool HostRanks::heed_notices() const {
-  return std::ranges::any_of(children_, [this](const auto& each) {
-    const auto notes = bootstrap::Notes::parse(contents_of(file_of(each.first, "notes")));
-    return notes.has(bootstrap::Note::heeds_notices);
-  });
+  return std::ranges::any_of(children_,
+                             [this](const auto& each) { return heeds_notices(each.first); });
 }
 
 void HostRanks::signal(int signal_number) const {

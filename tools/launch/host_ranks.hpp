@@ -9,6 +9,7 @@
 #include "launch/guardian.hpp"
 #include "launch/link.hpp"
 #include "launch/process_tree.hpp"
+#include "wire/work.hpp"
 
 namespace landfall::launch {
 
@@ -48,6 +49,7 @@ class HostRanks {
     std::optional<Process> process{};
     StopWatch stop_watch{};
     std::uint64_t told_stop = 0;
+    wire::Work told_work{};
   };
 
   /// Of one stream, from the start of the first line that has not been printed whole.
@@ -68,6 +70,8 @@ class HostRanks {
   void send_output(Rank rank, Child& child, bool takes_all);
   void kill(Rank rank);
   void report_end(Rank rank, const Exit& exit);
+  void report_work();
+  [[nodiscard]] bool heeds_notices(Rank rank) const;
   void write_files();
   void mend_files();
   [[nodiscard]] std::filesystem::path file_of(Rank rank, const char* ending) const;
@@ -80,6 +84,7 @@ class HostRanks {
   std::string keeper_;
   bool are_files_old_ = false;
   Clock::time_point next_mending_{};
+  Clock::time_point next_work_report_{};
   int refusal_ = 0;
   std::map<Rank, Child> children_;
   // Only in a lasting job.

@@ -57,6 +57,7 @@ struct Message {
     recorded,   ///< The text is its ledger's `Position`.
     copied,     ///< The answer. A file that was stored now has `number` bytes.
     resigned,   ///< It votes no more.
+    work,       ///< The text is that process's `wire::Work` since the last.
   };
 
   Kind kind = Kind::pulse;

@@ -27,7 +27,9 @@ bool is_as_before(const membership::Job& job, const wire::Member& before) {
 }  // namespace
 
 Pool::Pool(RemoteRanks& ranks, const Recovery& recovery, Rank founders, const Notebook& kept)
-    : ranks_(ranks), recovery_(recovery), state_{.wanted = founders} {
+    : ranks_(ranks),
+      recovery_(recovery),
+      state_{.wanted = founders, .slow_hosts = SlowHosts(ranks.agents().setup().slow_after())} {
   kept.get(page, state_);
 }
 
@@ -48,7 +50,9 @@ std::vector<Rank> Pool::look(LaunchLog& log, const Roll& roll) {
   take_requests(scene);
   judge_drains(scene);
   if (!recovery_.is_on()) return {};
+  review_work(scene);
   find_leavers(scene);
+  if (cause_to_close(scene) != nullptr && fall_back_on_slow_hosts(log, roll)) find_leavers(scene);
   tend_hosts(scene);
   judge_additions(scene);
   // A closing job ends with its next departure. So it first recovers from one that is under way,
@@ -282,7 +286,8 @@ void Pool::plan_departures(const Scene& scene) {
     Step step = item != nullptr ? item->step : Step::expected;
     if (succession != state_.successions.end()) {
       // It is better to go on without the rank for a while than to lose work with the host.
-      const bool is_late = drain->deadline - scene.now < scene.now - drain->began;
+      const bool is_late =
+          !drain->is_for_slowness && drain->deadline - scene.now < scene.now - drain->began;
       if (step == Step::expected && is_late && (drain->is_forced || room-- > 0)) step = Step::due;
     } else if (item != nullptr) {
       // A loss since may have left the job too few ranks to do without this one.
@@ -291,7 +296,7 @@ void Pool::plan_departures(const Scene& scene) {
         ++room;
       }
     } else if (!start_successor(rank, scene)) {
-      if (!drain->is_forced && room <= 0) continue;
+      if (drain->is_for_slowness || (!drain->is_forced && room <= 0)) continue;
       --room;
       step = Step::due;
     }

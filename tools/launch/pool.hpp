@@ -7,14 +7,13 @@
 #include "launch/pool_request.hpp"
 #include "launch/recovery.hpp"
 #include "launch/remote_ranks.hpp"
+#include "launch/slow_hosts.hpp"
 
 namespace landfall::launch {
 
 /// Lets the hosts of a job come and go. It drains them, takes in new and returning ones, and fills
 /// vacant ranks. At each look it brings the log's plan and the successors into line with what is
 /// wanted, so the next supervisor goes on from any point. See docs/internals/drains.md.
-///
-/// Whatever finds that a host should go, such as for being slow, needs only `drain`.
 class Pool {
  public:
   /// How the supervisor's ranks stand.
@@ -32,8 +31,9 @@ class Pool {
 
   /// Returns the vacant ranks that have come to life.
   std::vector<Rank> look(LaunchLog& log, const Roll& roll);
-  /// Gives these hosts back by then. `id` names the drain, and is new.
-  void drain(std::uint64_t id, std::vector<std::string> hosts, Calendar::time_point deadline);
+  /// For a job that would otherwise fail: makes spares of the hosts that it has left for being
+  /// slow, and of those that it was about to move to. False if there are none.
+  bool fall_back_on_slow_hosts(LaunchLog& log, const Roll& roll);
   /// The process that the rank's successor is to follow, if it has one.
   [[nodiscard]] std::optional<wire::Member> predecessor_of(Rank rank) const;
   /// Whether the log names a successor that is not yet its rank's process here.
@@ -57,9 +57,12 @@ class Pool {
     std::vector<std::string> hosts{};
     Calendar::time_point began{};
     Calendar::time_point deadline{};
-    bool is_forced = false;  ///< The host goes whatever the job does, as after SIGTERM.
+    bool is_forced = false;        ///< The host goes whatever the job does, as after SIGTERM.
+    bool is_for_slowness = false;  ///< Then no rank leaves without a successor.
 
-    static auto fields(auto& m) { return std::tie(m.hosts, m.began, m.deadline, m.is_forced); }
+    static auto fields(auto& m) {
+      return std::tie(m.hosts, m.began, m.deadline, m.is_forced, m.is_for_slowness);
+    }
   };
 
   struct Addition {
@@ -83,9 +86,10 @@ class Pool {
     std::map<Rank, Succession> successions{};
     Rank wanted = 0;  ///< Vacant ranks are filled up to so many.
     bool is_closing = false;
+    SlowHosts slow_hosts;
 
     static auto fields(auto& m) {
-      return std::tie(m.drains, m.additions, m.successions, m.wanted, m.is_closing);
+      return std::tie(m.drains, m.additions, m.successions, m.wanted, m.is_closing, m.slow_hosts);
     }
   };
 
@@ -111,7 +115,14 @@ class Pool {
   [[nodiscard]] std::string explain_delay(Rank rank, const Scene& scene) const;
   void judge_additions(const Scene& scene);
 
+  // Slow hosts, in pool_slow_hosts.cpp.
+  void review_work(const Scene& scene);
+  void move_from(const SlowHosts::Finding& finding, const Scene& scene);
+  bool has_settled_move(const Drain& drain, const Scene& scene);
+
   // Hosts and ranks, in pool.cpp.
+  /// Gives these hosts back by then. `id` names the drain, and is new.
+  void drain(std::uint64_t id, std::vector<std::string> hosts, Calendar::time_point deadline);
   void take_notices(const Scene& scene);
   /// Whether the plan has been applied to its process.
   [[nodiscard]] bool is_leaving(Rank rank, const Scene& scene) const;
@@ -138,6 +149,7 @@ class Pool {
   Recovery recovery_;
   State state_;
   bool is_closed_ = false;
+  Clock::time_point next_review_{};
 
   std::mutex mutex_;  ///< For the rest.
   std::vector<PoolRequest> requests_;

@@ -198,6 +198,7 @@ void Pool::judge_additions(const Scene& scene) {
 void Pool::judge_drains(const Scene& scene) {
   std::erase_if(state_.drains, [&](const auto& each) {
     const auto& [id, drain] = each;
+    if (drain.is_for_slowness) return has_settled_move(drain, scene);
     const std::optional<PoolAnswer> answer = judge(drain, scene);
     if (!answer) return false;
     const std::string hosts = fmt::format("{}", fmt::join(drain.hosts, ", "));

@@ -170,6 +170,11 @@ void RemoteRanks::vacate(Rank rank) {
   free_berth(ranks_[rank], /*is_host_lost=*/false);
 }
 
+std::map<Rank, wire::Work> RemoteRanks::take_work() {
+  const std::scoped_lock lock(agents_.mutex());
+  return std::exchange(work_, {});
+}
+
 void RemoteRanks::tell_of_move(Rank rank, const Berth& berth) {
   const std::string line = fmt::format("{} {}", rank, as_hosts_file({&berth.slot, 1}));
   agents_.send_to_all({.kind = Kind::move, .number = moves_.size(), .text = line});
@@ -247,6 +252,7 @@ void RemoteRanks::adopt_successor(Rank rank) {
   hosts_[state.berth.place].running.erase(rank);
   free_berth(state, /*is_host_lost=*/false);
   const std::uint32_t last_process = state.last_process;
+  work_.erase(rank);  // It would count against the new host.
   state = std::move(successors_.extract(rank).mapped());
   state.last_process = last_process;
   if (!state.ending) hosts_[state.berth.place].running.insert(rank);

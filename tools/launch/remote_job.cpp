@@ -130,6 +130,7 @@ struct Layout {
     setup.secret = secret_text();
     setup.job_id = variable("LANDFALL_JOB_ID");
     setup.patience = patience_with_silence().count();
+    if (recovery.is_on()) setup.slow_after_ms = bootstrap::slow_after_from_environment().count();
     if (spec.keeper_port != 0) setup.port = spec.keeper_port + 1;
     setup.variables = options_for_ranks(spec.environment);
     setup.variables["LANDFALL_SIZE"] = std::to_string(std::max(size, recovery.max_ranks));

@@ -344,6 +344,9 @@ void RemoteRanks::take(Place place, const Message& message) {
     if (message.number > 0) ranks_[message.rank].stop.emplace(message.number - 1);
   } else if (message.kind == Kind::ended) {
     take_end(place, message);
+  } else if (message.kind == Kind::work) {
+    wire::Work& work = work_[message.rank];
+    work = work + wire::unpack<wire::Work>(message.text).value_or(wire::Work{});
   }
 }
 

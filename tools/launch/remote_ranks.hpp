@@ -8,6 +8,7 @@
 #include "launch/folder_copies.hpp"
 #include "launch/ranks.hpp"
 #include "launch/spares.hpp"
+#include "wire/work.hpp"
 
 namespace landfall::launch {
 
@@ -91,6 +92,9 @@ class RemoteRanks final : public Ranks {
   /// Takes the berth from a rank that has been left out, if it still has one.
   void vacate(Rank rank);
 
+  /// What the ranks have reported of their tasks since the last call.
+  std::map<Rank, wire::Work> take_work();
+
   /// Starts the rank's next process on a spare, beside any present one. False if none is left.
   bool start_successor(Rank rank);
   [[nodiscard]] const std::string& host_of_successor(Rank rank) const {
@@ -171,6 +175,7 @@ class RemoteRanks final : public Ranks {
 
   std::vector<State> ranks_;
   std::map<Rank, State> successors_;
+  std::map<Rank, wire::Work> work_;
   Spares spares_;
   std::set<std::string> draining_;
   std::map<std::string, std::set<Place>> places_;  ///< By host.

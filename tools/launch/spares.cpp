@@ -21,6 +21,7 @@ void Spares::put(const Berth& berth) {
 Spares::Absence& Spares::set_aside(const std::string& host) {
   Absence& absence = absences_[host];
   absence.is_whole = true;
+  absence.is_slow = false;
   absence.until = Calendar::time_point::max();
   const auto is_there = [&](const Berth& berth) { return berth.slot.host == host; };
   std::ranges::copy_if(ready_, std::back_inserter(absence.berths), is_there);
@@ -43,6 +44,22 @@ Spares::Absence& Spares::note_loss(const std::string& host, Calendar::time_point
 void Spares::bring_back(const std::string& host) {
   if (auto absence = absences_.extract(host))
     std::ranges::move(absence.mapped().berths, std::back_inserter(ready_));
+}
+
+void Spares::set_aside_as_slow(const std::string& host, Calendar::time_point until) {
+  if (absences_[host].is_whole) return;
+  Absence& absence = set_aside(host);
+  absence.until = absence.next_try = until;
+  absence.is_slow = true;
+}
+
+bool Spares::bring_back_if_slow(const std::optional<std::string>& host) {
+  std::vector<std::string> slow;
+  for (const auto& [name, absence] : absences_) {
+    if (absence.is_slow && host.value_or(name) == name) slow.push_back(name);
+  }
+  for (const std::string& name : slow) bring_back(name);
+  return !slow.empty();
 }
 
 }  // namespace landfall::launch

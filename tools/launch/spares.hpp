@@ -40,9 +40,10 @@ class Spares {
     Calendar::time_point until = Calendar::time_point::max();
     Calendar::time_point next_try{};  ///< To start an agent there.
     bool has_lost_its_agent = false;
+    bool is_slow = false;  ///< Nothing else speaks against it.
 
     static auto fields(auto& m) {
-      return std::tie(m.berths, m.is_whole, m.until, m.next_try, m.has_lost_its_agent);
+      return std::tie(m.berths, m.is_whole, m.until, m.next_try, m.has_lost_its_agent, m.is_slow);
     }
   };
 
@@ -63,6 +64,9 @@ class Spares {
   /// for the longest pause. Nothing changes for one that is away already.
   Absence& note_loss(const std::string& host, Calendar::time_point now);
   void bring_back(const std::string& host);
+  void set_aside_as_slow(const std::string& host, Calendar::time_point until);
+  /// That host, or else all. Returns whether any was away only for being slow.
+  bool bring_back_if_slow(const std::optional<std::string>& host = {});
 
   static auto fields(auto& m) { return std::tie(m.ready_, m.absences_, m.losses_); }
 

@@ -569,6 +569,9 @@ class Supervisor {
     const bool is_host_lost = !ranks_.is_host_well(end);
     if ((!is_host_lost && restart(end)) || move(end, is_host_lost)) return Remedy::restarted;
     if (go_on_without(end)) return Remedy::left_out;
+    if (pool_ != nullptr && pool_->fall_back_on_slow_hosts(*log_, {live_, left_out_}) &&
+        move(end, is_host_lost))
+      return Remedy::restarted;
     return is_host_lost && restart(end) ? Remedy::restarted : Remedy::none;
   }
 

@@ -48,6 +48,9 @@ class Messenger {
   }
   /// From now on, records with `urgent_priority` take the system's fastest way. All ranks call it.
   virtual void open_urgent_channel() {}
+  /// As `Node::note_work`.
+  virtual void note_work(std::chrono::nanoseconds /*expected*/,
+                         std::chrono::nanoseconds /*spent*/) {}
   /// Where one idle worker may sleep on the system's sockets, or null if it has no such place.
   [[nodiscard]] virtual std::unique_ptr<IdleWait> make_idle_wait() { return nullptr; }
   /// A channel for a store that relays popular blocks, or null if they must be sent to each

@@ -25,6 +25,7 @@ void Observers::start(const Options& options, const os::Descriptor& metrics_list
   loop_.answer_observers_with(
       [this](Engine& engine, Question question) { return answer(engine, question); });
   if (metrics_listener) server_.emplace(metrics_listener, [this](auto path) { return page(path); });
+  if (options.size > 1) reporter_.emplace(work_);
   if (options.trace) {
     loop_.post([this](Engine& engine) {
       tracer_.record_until(Clock::time_point::max(), engine.ledger());
@@ -34,7 +35,15 @@ void Observers::start(const Options& options, const os::Descriptor& metrics_list
 
 void Observers::stop() {
   server_.reset();
+  reporter_.reset();
   sampler_.stop();
+}
+
+void Observers::trace_task(std::string_view label, std::chrono::nanoseconds spent) noexcept try {
+  if (!tracer_.may_be_recording()) return;
+  loop_.post(
+      [this, task = Tracer::describe_task(label, spent)](Engine&) { tracer_.add_task(task); });
+} catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the trace lacks one slice.
 }
 
 std::string Observers::answer(Engine& engine, Question question) {

@@ -22,6 +22,7 @@ using protocol::Operation;
 constexpr auto prompt_callback = 1ms;
 constexpr std::size_t most_operations_looked_at = 256;
 constexpr std::size_t most_workers_looked_at = 64;
+constexpr std::size_t samples_a_lap = 25;
 
 bool is_left_standing(const Operation& operation, Engine& engine) {
   const protocol::Ledger& ledger = engine.ledger();
@@ -115,6 +116,8 @@ void Sampler::run(int crowding) {
   std::uniform_int_distribution pause_us(5'000 * crowding, 15'000 * crowding);
   // A probe goes to a free worker, so the last one alone would miss a long task.
   std::set<pid_t> workers = named_workers();
+  WorkMeter::Reader reader(work_);
+  std::size_t count = 0;
   std::unique_lock lock(mutex_);
   while (!wake_.wait_for(lock, pause_us(random) * 1us, [this] { return Clock::now() >= until_; })) {
     if (is_sample_posted_.exchange(true)) continue;
@@ -126,7 +129,11 @@ void Sampler::run(int crowding) {
     const bool any = awake || std::ranges::any_of(workers, [&](pid_t other) {
                        return other != worker && is_awake(other);
                      });
-    loop_.post([this, awake, any](Engine& engine) { sample(engine, awake, any); });
+    const wire::Work work = ++count % samples_a_lap == 0 ? reader.lap() : wire::Work{};
+    loop_.post([this, awake, any, work](Engine& engine) {
+      activity_.work = activity_.work + work;
+      sample(engine, awake, any);
+    });
     lock.lock();
   }
   is_running_ = false;

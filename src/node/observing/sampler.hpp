@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "net/control_loop.hpp"
+#include "node/observing/work_meter.hpp"
 #include "os/thread.hpp"
 #include "wire/observation.hpp"
 
@@ -16,7 +17,7 @@ namespace landfall::detail {
 /// worker is free, and which links have a queue. Its thread exists only while someone keeps asking.
 class Sampler {
  public:
-  explicit Sampler(net::ControlLoop& loop) : loop_(loop) {}
+  Sampler(net::ControlLoop& loop, const WorkMeter& work) : loop_(loop), work_(work) {}
 
   /// The answer to `Question::activity`. Call it within a turn.
   std::string report(protocol::Engine& engine);
@@ -37,6 +38,7 @@ class Sampler {
   void sample_workers(protocol::Ledger& ledger);
 
   net::ControlLoop& loop_;
+  const WorkMeter& work_;
 
   // Used within turns.
   wire::Activity activity_;

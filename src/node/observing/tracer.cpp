@@ -1,5 +1,6 @@
 #include "node/observing/tracer.hpp"
 
+#include <algorithm>
 #include <atomic>
 
 #include "os/elapsed_clock.hpp"
@@ -11,6 +12,7 @@ using namespace std::chrono_literals;
 using protocol::Operation;
 
 constexpr std::size_t ring_size = wire::traced_transfers;
+constexpr std::uint64_t no_ticket = UINT64_MAX;
 
 /// The wall clock may be stepped during a trace, so times are converted only in the report.
 std::int64_t now_ns() { return Clock::now().time_since_epoch() / 1ns; }
@@ -39,8 +41,24 @@ void Tracer::record_until(Clock::time_point end, protocol::Ledger& ledger) {
   ++readers_;
   ring_.reserve(ring_size);
   until_ = std::max(until_, end);
+  may_be_recording_ = true;
   ledger_ = &ledger;
   ledger.set_observer(this);
+}
+
+wire::TracedTransfer Tracer::describe_task(std::string_view label, std::chrono::nanoseconds spent) {
+  wire::TracedTransfer task{.completed_ns = now_ns(), .is_task = 1};
+  task.posted_ns =
+      task.completed_ns - std::clamp<std::int64_t>(spent.count(), 0, task.completed_ns - 1);
+  label.copy(task.label.data(), task.label.size() - 1);
+  return task;
+}
+
+void Tracer::add_task(const wire::TracedTransfer& task) {
+  may_be_recording_ = Clock::now() < until_;
+  if (!may_be_recording_) return;
+  if (ring_.size() < ring_size) ring_.emplace_back();
+  ring_[count_++ % ring_size] = {task, no_ticket};
 }
 
 void Tracer::forget() {
@@ -80,7 +98,7 @@ void Tracer::note_completions(std::span<Operation* const> operations) {
          .peer = operation->peer(),
          .channel = operation->channel,
          .label = operation->label,
-         .is_send = static_cast<std::uint16_t>(is_send),
+         .is_send = static_cast<std::uint8_t>(is_send),
          .is_internal =
              static_cast<std::uint16_t>(operation->is_in_collective() || operation->is_inner),
          .error_code = operation->failure ? static_cast<unsigned>(operation->failure->code) : 0},

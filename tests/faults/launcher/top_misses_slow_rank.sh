@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# O15. Six ranks replay a graph in which each step waits for rank 2, whose tasks take five times as long.
-# Each rank has two workers, and work for one. `top` must not say that no rank is slow. CONTROL=1: one worker.
+# O15. Six ranks replay a graph in which each step waits for rank 2, whose tasks are five times as large.
+# Each rank has two workers, and work for one. `top` must name it, as busy and not as slow. CONTROL=1: one worker.
 # Busy: a rank that waits for a core looks slow too
 source "$(dirname "$0")/../harness/hosts.sh"
 python3 - >graph.csv <<'END'
@@ -17,7 +17,7 @@ sleep 4
 named=0
 for _ in 1 2 3 4 5; do
   landfall top job --once >screen || broken "top failed: $(tail -n 1 out)"
-  grep -q '^Rank 2 is slow' screen && named=$((named + 1))
+  grep -q '^Rank 2 keeps pace, but has more work' screen && ! grep -q '^Rank 2 is slow' screen && named=$((named + 1))
 done
 [ $named -ge 4 ] || bug "rank 2 was named in $named of 5 results. The last says: $(sed -n 2p screen)"
 holds "rank 2 was named in $named of 5 results"

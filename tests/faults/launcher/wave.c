@@ -304,6 +304,16 @@ static landfall_code restore(share* s, restoring* r) {
   return code;
 }
 
+// It stands for a task. A file `slow` in the host's TMPDIR, or `slow-RANK` here, triples it.
+static void nap(void) {
+  char of_host[4096], of_rank[32];
+  snprintf(of_host, sizeof of_host, "%s/slow", getenv("TMPDIR") ? getenv("TMPDIR") : ".");
+  snprintf(of_rank, sizeof of_rank, "slow-%u", me);
+  const double began = now();
+  usleep(access(of_host, F_OK) && access(of_rank, F_OK) ? NAP : 3 * NAP);
+  landfall_note_work(node, NAP * 1000, (now() - began) * 1e9, "nap");
+}
+
 static landfall_code solve(share* s) {
   restoring r = {.parts = s->parts};
   landfall_code code = restore(s, &r);
@@ -312,7 +322,7 @@ static landfall_code solve(share* s) {
     if (BREAK) return landfall_revoked;
     if ((code = take_step(s, step))) return code;
     if ((step % SAVE == 0 || s->notices) && (code = save(s, step))) return code;
-    if (NAP && (!HEED || access("hurry", F_OK))) usleep(NAP);
+    if (NAP && (!HEED || access("hurry", F_OK))) nap();
   }
   say("RESULT %016" PRIx64, s->digest);
   group g;

@@ -8,5 +8,5 @@
 limit=2400
 source "$(dirname "$0")/../harness/base.sh"
 steps campaign <<'END'
-play(Size(hosts=16, spares=4, seconds=540, drains=4, kills=3, slow_seconds=20, most_over_calm=1.3))
+play(Size(hosts=16, spares=4, seconds=600, drains=5, kills=3, most_over_calm=1.3))
 END

@@ -5,5 +5,6 @@
 limit=400
 source "$(dirname "$0")/../harness/base.sh"
 steps campaign <<'END'
-play(Size(hosts=8, spares=2, seconds=36, drains=1, kills=1, slow_seconds=2, most_over_calm=None))
+os.environ["LANDFALL_SLOW_AFTER"] = "6"
+play(Size(hosts=8, spares=2, seconds=36, drains=1, kills=1, most_over_calm=None))
 END

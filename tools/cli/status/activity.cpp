@@ -29,7 +29,8 @@ void add_rank(Rank rank, const Reading& before, const Reading& after, JobLoad& j
                        .messages_per_second = of_rank(&Activity::messages) / seconds,
                        .pending_operations = after.activity.pending_operations,
                        // Four standard deviations, at the worst.
-                       .noise = 2 / std::sqrt(samples)});
+                       .noise = 2 / std::sqrt(samples),
+                       .work = after.activity.work - before.activity.work});
   for (const LinkActivity& link : after.links) {
     const auto found = std::ranges::lower_bound(before.links, link.peer, {}, &LinkActivity::peer);
     const LinkActivity earlier =

@@ -45,6 +45,7 @@ struct RankLoad {
   double messages_per_second = 0;
   std::uint64_t pending_operations = 0;
   double noise = 0;  ///< The most that chance is likely to add to a share.
+  wire::Work work{};
 };
 
 /// What a job did between two readings.

@@ -85,6 +85,16 @@ std::vector<double> waiting_of_waiters(const JobLoad& job) {
   return second;
 }
 
+/// Empty unless two ranks have reported tasks.
+std::optional<double> typical_pace(const JobLoad& job) {
+  std::vector<wire::Work> work;
+  for (const RankLoad& load : job.ranks) {
+    if (load.work.has_tasks()) work.push_back(load.work);
+  }
+  if (work.size() < 2) return std::nullopt;
+  return median(work, &wire::Work::pace, std::less{});
+}
+
 }  // namespace
 
 std::vector<Port> ports_of(const JobLoad& job, Rank LinkLoad::*end) {
@@ -118,21 +128,35 @@ Slowness find_slowness(const JobLoad& job) {
   const auto lead = [&](const RankLoad& load) { return waiters[load.rank] - load.waiting; };
   // Ranks that collect results wait for all the others alike.
   const double typical_lead = std::max(median(job.ranks, lead, std::greater{}), 0.0);
+  const std::optional<double> pace = typical_pace(job);
+  std::vector<SlowRank> lagging;
   for (const RankLoad& load : job.ranks) {
     if (awaited[load.rank] < telling_share) continue;
+    const bool has_a_pace = pace && load.work.has_tasks();
+    if (has_a_pace && load.work.is_slow(*pace)) {
+      lagging.push_back({load, nullptr, *pace});
+      continue;
+    }
+    // A few short tasks say nothing of a long one that has yet to end.
+    const bool is_busy = has_a_pace && load.work.spent_ns >= job.seconds * 1e9 * telling_share;
+    std::vector<SlowRank>& list = is_busy ? found.busy_ranks : found.ranks;
     const auto by = [&](double RankLoad::*sign) { return SlowRank{load, sign, typical.*sign}; };
     const std::array signs{by(&RankLoad::waiting), by(&RankLoad::busy), by(&RankLoad::awake),
                            by(&RankLoad::active)};
     const SlowRank& rank = *std::ranges::max_element(signs, {}, excess);
     const double least = std::max(telling_share, load.noise);
     if (excess(rank) >= least) {
-      found.ranks.push_back(rank);
+      list.push_back(rank);
     } else if (lead(load) - typical_lead >= least &&
                load.waiting < typical.waiting + telling_share / 2) {
-      found.ranks.push_back({load, &RankLoad::waiting, waiters[load.rank], true});
+      list.push_back({load, &RankLoad::waiting, waiters[load.rank], true});
     }
   }
   std::ranges::stable_sort(found.ranks, std::greater{}, excess);
+  std::ranges::stable_sort(found.busy_ranks, std::greater{}, excess);
+  std::ranges::stable_sort(lagging, std::greater{},
+                           [](const SlowRank& rank) { return rank.load.work.hosts_pace(); });
+  found.ranks.insert(found.ranks.begin(), lagging.begin(), lagging.end());
   return found;
 }
 

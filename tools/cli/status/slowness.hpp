@@ -6,10 +6,12 @@
 
 namespace landfall::cli::status {
 
+/// One that holds others up.
 struct SlowRank {
   RankLoad load;
-  double RankLoad::*sign;  ///< The share in which it stands out most.
-  double typical;          ///< That share in the median rank, or in those that wait for it.
+  /// The share in which it stands out most. Null if its tasks take longer than they should.
+  double RankLoad::*sign;
+  double typical;  ///< That share or pace in the median rank, or in those that wait for it.
   bool is_against_waiters = false;
 };
 
@@ -17,6 +19,7 @@ struct SlowRank {
 /// a job that is evenly loaded has nothing here, however busy it is.
 struct Slowness {
   std::vector<SlowRank> ranks{};
+  std::vector<SlowRank> busy_ranks{};  ///< Their tasks keep pace, so they only have more to do.
   std::vector<LinkLoad> links{};
 };
 

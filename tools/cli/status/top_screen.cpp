@@ -36,12 +36,17 @@ double messages_per_second(const JobLoad& job) {
   return ends / 2;
 }
 
-std::string explain(const SlowRank& rank) {
+std::string explain(const SlowRank& rank, const char* finding) {
+  if (rank.sign == nullptr) {
+    return fmt::format(
+        "Rank {} is slow: its tasks take {:.1f} times as long as on a typical rank.\n",
+        rank.load.rank, rank.load.work.hosts_pace() / rank.typical);
+  }
   const char* sign = "it waits for others";
   if (rank.sign == &RankLoad::busy) sign = "it has no free worker";
   if (rank.sign == &RankLoad::awake) sign = "its workers are awake";
   if (rank.sign == &RankLoad::active) sign = "it has a worker awake";
-  return fmt::format("Rank {} is slow: {} {} of the time, against {} for {}.\n", rank.load.rank,
+  return fmt::format("Rank {} {}: {} {} of the time, against {} for {}.\n", rank.load.rank, finding,
                      sign, percent(rank.load.*rank.sign), percent(rank.typical),
                      rank.is_against_waiters ? "ranks that wait for it" : "a typical rank");
 }
@@ -51,9 +56,12 @@ std::string verdict(const JobLoad& job, const Slowness& slow) {
   RankSet silent(job.size);
   for (const Rank rank : job.silent_ranks) silent.set(rank);
   if (silent.any()) text += fmt::format("Ended or not answering: {}.\n", name_ranks(silent));
-  for (const SlowRank& rank : first_of(slow.ranks, most_sentences)) text += explain(rank);
+  for (const SlowRank& rank : first_of(slow.ranks, most_sentences))
+    text += explain(rank, "is slow or has more work");
   if (slow.ranks.size() > most_sentences)
-    text += fmt::format("In all, {} ranks are slow.\n", slow.ranks.size());
+    text += fmt::format("In all, {} ranks hold others up.\n", slow.ranks.size());
+  for (const SlowRank& rank : first_of(slow.busy_ranks, most_sentences))
+    text += explain(rank, "keeps pace, but has more work");
   for (const LinkLoad& link : first_of(slow.links, most_sentences)) {
     text += fmt::format(
         "The link between ranks {} and {} is slow: queued {} of the time at {}, round trip {:.1f} "
@@ -116,7 +124,12 @@ Json describe(const RankLoad& load) {
           {"pending_operations", load.pending_operations}};
 }
 
-Json describe(const SlowRank& rank) { return describe(rank.load); }
+Json describe(const SlowRank& rank) {
+  Json entry = describe(rank.load);
+  entry["slowdown"] =
+      rank.sign == nullptr ? Json(rank.load.work.hosts_pace() / rank.typical) : Json();
+  return entry;
+}
 
 Json describe(const LinkLoad& link) {
   return {{"from", link.from},
@@ -154,6 +167,7 @@ Json top_as_json(const JobLoad& job, const Slowness& slow, std::size_t rows) {
           {"summary", verdict(job, slow)},
           {"silent_ranks", job.silent_ranks},
           {"slow_ranks", list_of(slow.ranks)},
+          {"busy_ranks", list_of(slow.busy_ranks)},
           {"slow_links", list_of(slow.links)},
           {"detours", list_of(job.detours)},
           {"busy_links", list_of(busiest_links(job, rows))},

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 #include <limits>
 #include <map>
 #include <set>
+#include <span>
 
 #include "cli/status/wait_graph.hpp"
 #include "landfall/error.hpp"
@@ -68,26 +70,34 @@ class TraceWriter {
     process_ = thread_ = rank + 1;  // Perfetto keeps the number 0 for the kernel.
     write_name("process_name", fmt::format("rank {}", rank));
     std::ranges::sort(transfers, {}, start_of);
+    const auto others = std::stable_partition(transfers.begin(), transfers.end(),
+                                              std::mem_fn(&TracedTransfer::is_task));
+    write_tracks(rank, {transfers.begin(), others}, "tasks");
+    write_tracks(rank, {others, transfers.end()}, "transfers");
+  }
+
+ private:
+  using MessageKey = std::pair<Rank, std::uint64_t>;
+
+  void write_tracks(Rank rank, std::span<const TracedTransfer> transfers, const char* name) {
     Tracks tracks;
     const std::size_t first_thread = next_thread_;
     for (const TracedTransfer& transfer : transfers) {
       thread_ = first_thread + tracks.take(start_of(transfer), end_of(transfer));
       if (thread_ == next_thread_) {
         ++next_thread_;
-        write_name("thread_name", "transfers");
+        write_name("thread_name", name);
       }
       write_transfer(rank, transfer);
     }
   }
-
- private:
-  using MessageKey = std::pair<Rank, std::uint64_t>;
 
   void write_transfer(Rank rank, const TracedTransfer& transfer) {
     const bool is_send = transfer.is_send != 0;
     const std::int64_t start = start_of(transfer);
     const std::string label(transfer.label.data(),
                             ::strnlen(transfer.label.data(), transfer.label.size()));
+    if (transfer.is_task != 0) return write_slice(label, start, transfer.completed_ns);
     Json details{{"bytes", transfer.bytes},
                  {"channel", transfer.channel},
                  {"tag", transfer.is_internal != 0 ? "internal" : std::to_string(transfer.tag)}};

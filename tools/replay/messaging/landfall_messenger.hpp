@@ -31,6 +31,9 @@ class LandfallMessenger final : public Messenger {
   void on_failure(std::function<void(const Error&)> handler) override;
   void abort(std::string_view reason) override;
   void open_urgent_channel() override;
+  void note_work(std::chrono::nanoseconds expected, std::chrono::nanoseconds spent) override {
+    node_.note_work(expected, spent);
+  }
   [[nodiscard]] std::unique_ptr<IdleWait> make_idle_wait() override {
     return node_.make_idle_wait();
   }

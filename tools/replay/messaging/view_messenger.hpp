@@ -31,6 +31,9 @@ class ViewMessenger final : public Messenger {
     }));
   }
   void abort(std::string_view reason) override { node_.abort(reason); }
+  void note_work(std::chrono::nanoseconds expected, std::chrono::nanoseconds spent) override {
+    node_.note_work(expected, spent);
+  }
   [[nodiscard]] const Channel* store_channel() override { return &store_channel_; }
   [[nodiscard]] std::uint32_t peak_sockets() override { return node_.peak_sockets(); }
 

@@ -211,6 +211,7 @@ void Runner::run_task(BlockIndex task, unsigned worker) {
   const Stamp stamp{value, due_ns, common::mix(due_ns)};
   std::memcpy(memory_[task].data(), &stamp, sizeof(stamp));
   scheduler_.note_task(worker, nanoseconds(stamp.due_ns - begin_ns), cpu);
+  messenger_.note_work(cpu, nanoseconds(due_ns - begin_ns));
   if (!spans_.empty()) spans_[task] = {begin_ns, stamp.due_ns, worker};
   publish_if_relayed(task);
   report(std::array<Event, 1>{TaskDone{.task = task,
