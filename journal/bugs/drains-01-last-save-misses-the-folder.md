@@ -19,4 +19,5 @@ The same work was lost when a single host had SIGTERM and its rank had nowhere t
 comes before the save. With `--restart` the rank counts as lost, and the others keep the checkpoint.
 
 **Test.** `faults pool/last_save_misses_the_folder`, `faults pool/needed_host_takes_the_last_save`, and
-`Drain.OfHalfTheMembersWaitsForASaveThatKnowsOfThemAll`.
+`Drain.OfHalfTheMembersWaitsForASaveThatReachesTheFolder`. [One rule](drains-02-host-with-nowhere-to-go.md) has since
+replaced the half that had to leave.

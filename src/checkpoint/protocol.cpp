@@ -275,37 +275,50 @@ void Protocol::save(Save save) {
   require_restored();
   if (stage_ != Stage::open)
     fail(ErrorCode::invalid_argument, "`save` must come after `restore` and before `finish`");
-  std::optional<Notice> notice;
+  Outlook outlook;
   Error error = error_of([&] {
     // Until it is known which of the two counts, neither may be dropped to make room for a third.
     repeat_failed_commit();
-    notice = uses_memory() ? save_in_memory(save) : save_in_folder(save);
+    outlook = uses_memory() ? save_in_memory(save) : save_in_folder(save);
   });
   // The program need not wait for the cause to pass, since its next save makes up for this one.
   if (error.code == ErrorCode::try_again || error.code == ErrorCode::no_keeper)
     error.code = ErrorCode::save_skipped;
   throw_if(error);
-  if (notice) make_way(*notice);
+  if (outlook.is_change_due) make_way(outlook);
 }
 
 /// Any member's notice counts, whoever has yet to hear. It comes before the commit, with which all
 /// then get the plan.
-std::optional<Notice> Protocol::agree_on_notice() {
+Protocol::Outlook Protocol::agree_on_outlook() {
   const View& view = group_->view();
-  const Notice own = OwnNode(node_).core().views.notices.unheld(view.number());
-  if (group_->reduce(std::vector{own ? 1U : 0U}, Reduce::max).front() == 0) return std::nullopt;
-  Notice all{.leaving = group_->unite(own.leaving)};
+  const detail::Notices& notices = OwnNode(node_).core().views.notices;
+  const Notice own = notices.unheld(view.number());
+  const std::vector any =
+      group_->reduce(std::vector{own ? 1U : 0U, notices.may_job_end() ? 1U : 0U}, Reduce::max);
+  Outlook all{.may_job_end = any[1] != 0};
+  if (any[0] == 0) return all;
+  std::vector<Rank> leaving = group_->unite(own.leaving);
   // Members that have heard of different plans may name all between them.
-  if (all.leaving.size() == view.members().size()) return std::nullopt;
+  if (leaving.size() == view.members().size()) return all;
+  all.is_change_due = true;
+  all.leaving = std::move(leaving);
   return all;
 }
 
 /// The commit is repeated with the notice, now that the save has nothing more to do. The view ends
 /// whatever the keeper says, so that all members agree, and none begins work that would be lost.
-void Protocol::make_way(const Notice& notice) {
+void Protocol::make_way(const Outlook& outlook) {
+  const wire::Commit commit{.view = group_->view().number(),
+                            .number = last_commit_.number,
+                            .note = last_commit_.note,
+                            .leaving = wire::RankSet(outlook.leaving),
+                            .skips_the_folder = background_ && !outlook.may_job_end};
   std::ignore = error_of([&] {
-    waiter_.await(
-        [&](Callback done) { group_->view().commit(last_commit_, notice, std::move(done)); });
+    waiter_.await([&](Callback done) {
+      OwnNode(node_).core().views.commit(
+          commit, detail::begin_work(group_->view().channel(), std::move(done), false));
+    });
   });
   fail(ErrorCode::revoked, "step {} is saved, and the job now changes as planned", last_.step);
 }
@@ -320,7 +333,7 @@ Plan Protocol::agree_on_plan(Save& save) {
   return plan;
 }
 
-std::optional<Notice> Protocol::save_in_folder(Save& save) {
+Protocol::Outlook Protocol::save_in_folder(Save& save) {
   const Error fault = prepare(save.blocks);
   Plan plan = agree_on_plan(save);
   group_->together([&] { throw_if(fault); });
@@ -332,13 +345,13 @@ std::optional<Notice> Protocol::save_in_folder(Save& save) {
     if (block.pinned) pins.push_back(std::move(block.pinned));
   }
   adopt(folder_->write(*group_, plan.label, std::move(plan.share), save.release));
-  std::optional<Notice> notice = agree_on_notice();
+  Outlook outlook = agree_on_outlook();
   throw_if(commit({last_.sequence, note_of(saved_note, last_)}));
   folder_->remove_previous(*group_);
-  return notice;
+  return outlook;
 }
 
-std::optional<Notice> Protocol::save_in_memory(Save& save) {
+Protocol::Outlook Protocol::save_in_memory(Save& save) {
   // The copy comes before the members meet, so that none holds its blocks for a slower one.
   Captured captured;
   KeptParts& kept = captured.parts;
@@ -368,29 +381,26 @@ std::optional<Notice> Protocol::save_in_memory(Save& save) {
     }
   });
   parts_.note_planned(*group_, plan);
-  std::optional<Notice> notice = agree_on_notice();
-  keep_on_two_hosts(plan.label, captured, notice ? notice->leaving : std::vector<Rank>());
+  Outlook outlook = agree_on_outlook();
+  keep_on_two_hosts(plan.label, captured, outlook.leaving);
   written_ = {plan.label, background_
                               ? note_of(two_levels_note, TwoLevels{plan.label, status.standing})
                               : note_of(saved_note, plan.label)};
   commit_written();
-  if (!notice) advance_.offer(*group_, last_, captured.unchanged_over_changed);
-  if (!background_) return notice;
+  if (!outlook.is_change_due) advance_.offer(*group_, last_, captured.unchanged_over_changed);
+  if (!background_) return outlook;
 
   // A run that has lost its folder must hear of it, so its saves wait for the folder's answer.
-  // So does one that half of the members leave, since the rest may be about to follow.
-  const bool may_be_last = notice && !notice->leaving.empty() &&
-                           notice->leaving.size() >= group_->view().members().size() / 2;
-  const bool waits = save.to_folder || status.is_refused || may_be_last;
-  if (!waits && (status.is_busy || status.is_early || notice)) return notice;
+  const bool waits = save.to_folder || status.is_refused || outlook.may_job_end;
+  if (!waits && (status.is_busy || status.is_early || outlook.is_change_due)) return outlook;
   background_->stop();
   background_->start(*group_, plan, std::move(kept));
-  if (!waits) return notice;
+  if (!waits) return outlook;
   const Error outcome = background_->await();
   // A member that returns may leave, which would fail the last step of the others' writers.
   if (!outcome || is_agreed(outcome.code)) group_->together([] {});
   if (save.to_folder || status.is_refused || !is_agreed(outcome.code)) throw_if(outcome);
-  return notice;
+  return outlook;
 }
 
 void Protocol::keep_on_two_hosts(const Label& label, const Captured& captured,

@@ -62,6 +62,13 @@ class Protocol {
     std::string note;
   };
 
+  /// What the members know of the job's plan between them.
+  struct Outlook {
+    bool is_change_due = false;
+    std::vector<Rank> leaving{};
+    bool may_job_end = false;  ///< So the save must not be only in memory.
+  };
+
   [[nodiscard]] bool uses_memory() const { return !folder_ || background_; }
   Restored try_to_restore(const View& view, std::vector<PartId> parts);
   void require_restored() const;
@@ -73,13 +80,13 @@ class Protocol {
   std::vector<RestoredBlock> read(const std::vector<PartId>& parts);
   void require_empty(std::vector<PartId> dropped);
   Plan agree_on_plan(Save& save);
-  std::optional<Notice> agree_on_notice();
-  // These return the notice that the save has made ready for, if any.
-  std::optional<Notice> save_in_folder(Save& save);
-  std::optional<Notice> save_in_memory(Save& save);
+  Outlook agree_on_outlook();
+  // These return what the save has made ready for.
+  Outlook save_in_folder(Save& save);
+  Outlook save_in_memory(Save& save);
   void keep_on_two_hosts(const Label& label, const Captured& captured,
                          std::span<const Rank> leaving);
-  [[noreturn]] void make_way(const Notice& notice);
+  [[noreturn]] void make_way(const Outlook& outlook);
   void commit_written();
   void repeat_failed_commit();
   void adopt(const Label& saved);

@@ -180,7 +180,7 @@ std::optional<Entry> Arbiter::apply_the_plan() const {
     members = job_.changes_allowed_by({});
   } else if (const auto asker = std::ranges::find_if(reporters_, asks_for_it);
              asker != reporters_.end()) {
-    members = job_.changes_allowed_by(asker->report.commit.value().leaving.value());
+    members = job_.changes_allowed_by(asker->report.commit.value());
   }
   if (members.empty()) return std::nullopt;
   return Plan::entry_for(std::move(members), Plan::Step::applied);

@@ -119,7 +119,7 @@ Follower::Fate Follower::fate_of(const wire::Commit& commit) const {
     const std::optional<Checkpoint>& last = job_.checkpoint();
     const bool awaits_the_plan = commit.leaving && is_possible && ended_view_ < commit.view &&
                                  last && last->number == commit.number &&
-                                 !job_.changes_allowed_by(*commit.leaving).empty();
+                                 !job_.changes_allowed_by(commit).empty();
     return awaits_the_plan ? Fate::open : Fate::entered;
   }
   return is_possible || job_.has_committed(commit.view, commit.number) ? Fate::open

@@ -29,6 +29,8 @@ void Job::follow_plan(const Entry& entry) {
     if (rank >= size() || member.life != roster_[rank].life ||
         member.generation != roster_[rank].generation || member.is_vacancy() != has_finished_[rank])
       continue;
+    const Plan::Item* const item = plan_.find(rank);
+    const bool was_vital = item != nullptr && item->step == Plan::Step::vital;
     plan_.follow(entry, member);
     if (entry.number != static_cast<std::uint64_t>(Plan::Step::applied)) continue;
     is_view_spent_ = true;
@@ -37,6 +39,7 @@ void Job::follow_plan(const Entry& entry) {
       plan_.forget(rank);
     } else {
       dismissed_.insert(member.life);
+      if (was_vital) missed_.insert(rank);
     }
   }
 }
@@ -46,20 +49,24 @@ std::vector<Plan::Item> Job::notice() const {
   return plan_.due(holders().size());
 }
 
-std::vector<wire::Member> Job::changes_allowed_by(const wire::RankSet& leaving) const {
+bool Job::may_end_by_departures() const {
+  if (!missed_.empty() ||
+      std::ranges::count(plan_.items(), Plan::Step::vital, &Plan::Item::step) > 0)
+    return true;
+  // Once half leave, the rest may be about to follow.
+  const std::size_t leavers = std::ranges::count_if(
+      notice(), [](const Plan::Item& item) { return !item.member.is_vacancy(); });
+  return leavers > 0 && leavers >= holders().size() / 2;
+}
+
+std::vector<wire::Member> Job::changes_allowed_by(const wire::Commit& commit) const {
+  // The plan may have changed since the save looked at it.
+  const bool may_leave = commit.leaving && !(commit.skips_the_folder && may_end_by_departures());
   std::vector<wire::Member> members;
-  std::size_t due = 0;
-  std::size_t allowed = 0;
   for (const Plan::Item& item : notice()) {
-    const bool is_comer = item.member.is_vacancy();
-    due += is_comer ? 0 : 1;
-    if (!is_comer && !leaving.contains(item.member.rank)) continue;
-    allowed += is_comer ? 0 : 1;
-    members.push_back(item.member);
+    if (item.member.is_vacancy() || (may_leave && commit.leaving->contains(item.member.rank)))
+      members.push_back(item.member);
   }
-  // The job may end once half have left, and a save that knew of fewer has skipped the folder.
-  if (allowed < due && due == holders().size() / 2)
-    std::erase_if(members, [](const wire::Member& member) { return !member.is_vacancy(); });
   return members;
 }
 
@@ -87,6 +94,7 @@ void Job::apply(Entry::Kind kind, const wire::Member& member) {
       changed_at_[member.rank] = changes();
       plan_.forget(member.rank);
     }
+    if (present.is_vacancy()) missed_.erase(member.rank);
     has_finished_[member.rank] = true;
     return;
   }
@@ -106,6 +114,7 @@ void Job::apply(Entry::Kind kind, const wire::Member& member) {
   } else if (!present.is_vacancy()) {
     left_.erase(member.rank);
   }
+  if (!next.is_vacancy()) missed_.erase(member.rank);
   plan_.forget(member.rank);
   changes_.push_back({is_held(member.rank) ? present : wire::Member{}, next});
   present = next;

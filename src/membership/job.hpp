@@ -140,9 +140,11 @@ class Job {
   [[nodiscard]] const Plan& plan() const { return plan_; }
   /// What of it the program has notice of.
   [[nodiscard]] std::vector<Plan::Item> notice() const;
-  /// Those of it that come, and those that leave and are among these ranks. If it names half of the
-  /// holders, they leave all together or not at all.
-  [[nodiscard]] std::vector<wire::Member> changes_allowed_by(const wire::RankSet& leaving) const;
+  /// Whether the job is not sure to outlive those that are due, or that have left with no successor
+  /// so far. Each save then waits for the checkpoint folder.
+  [[nodiscard]] bool may_end_by_departures() const;
+  /// Those of the notice that come, and those that this commit can do without.
+  [[nodiscard]] std::vector<wire::Member> changes_allowed_by(const wire::Commit& commit) const;
   /// Whether it has been applied in the newest view.
   [[nodiscard]] bool is_view_spent() const { return is_view_spent_; }
   /// Whether the plan has been applied to that process, which may have left since.
@@ -172,6 +174,7 @@ class Job {
   Plan plan_;
   std::set<std::uint64_t> dismissed_;
   std::set<Rank> left_;
+  std::set<Rank> missed_;  ///< They were vital when they left, and are neither filled nor given up.
   bool is_view_spent_ = false;
   Transcript transcript_;
   std::uint64_t length_at_last_change_ = 1;

@@ -100,7 +100,7 @@ void Log::plan(std::span<const Rank> ranks, Plan::Step step, Plan::Deadline dead
     if (item == nullptr) return step == Plan::Step::withdrawn;
     // A successor may have taken the next step already.
     const bool is_as_far =
-        item->step == step || (item->step == Plan::Step::due && step == Plan::Step::expected);
+        item->step == step || (Plan::is_due(item->step) && step == Plan::Step::expected);
     return item->step == Plan::Step::applied ||
            (is_as_far && std::chrono::floor<milliseconds>(item->deadline) ==
                              std::chrono::floor<milliseconds>(deadline));

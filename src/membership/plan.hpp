@@ -21,6 +21,7 @@ class Plan {
     due,        ///< The program has notice.
     withdrawn,  ///< It is off the plan.
     applied,    ///< A process must leave now, and a vacancy is open. Nothing takes that back.
+    vital,      ///< As `due`, but the job is not sure to go on without the process.
   };
 
   struct Item {
@@ -29,6 +30,7 @@ class Plan {
     Deadline deadline = Deadline::max();
   };
 
+  static bool is_due(Step step) { return step == Step::due || step == Step::vital; }
   static Entry entry_for(std::vector<wire::Member> members, Step step,
                          Deadline deadline = Deadline::max());
 

@@ -42,9 +42,12 @@ struct Commit {
   std::string note{};
   /// If the plan is to be applied at it: the ranks without which it outlives a host.
   std::optional<RankSet> leaving{};
+  bool skips_the_folder = false;  ///< The job keeps both levels, and this save is only in memory.
 
   bool operator==(const Commit&) const = default;
-  static auto fields(auto& m) { return std::tie(m.view, m.number, m.note, m.leaving); }
+  static auto fields(auto& m) {
+    return std::tie(m.view, m.number, m.note, m.leaving, m.skips_the_folder);
+  }
 };
 
 /// What a rank tells the keeper.

@@ -18,11 +18,11 @@ class Draining {
   }
 
   /// Waits until some member has the notice.
-  void give_notice(const std::vector<Rank>& ranks,
-                   Plan::Deadline deadline = Plan::Deadline::max()) {
+  void give_notice(const std::vector<Rank>& ranks, Plan::Deadline deadline = Plan::Deadline::max(),
+                   Plan::Step step = Plan::Step::due) {
     const Inbox<Completion> told;
     job.views.at(job.members.begin()->first).on_notice(told);
-    log.plan(ranks, Plan::Step::due, deadline);
+    log.plan(ranks, step, deadline);
     EXPECT_THAT(told.next(), Succeeded());
   }
 
@@ -128,16 +128,30 @@ TEST(Drain, IsWitnessedAndLetsSuccessorsIn) {
   EXPECT_THAT(drain.job.save(12), all_succeed());
 }
 
-TEST(Drain, OfHalfTheMembersWaitsForASaveThatKnowsOfThemAll) {
+/// How many may leave at a save that knows only of rank 1.
+std::size_t allowed_by_rank_1(Draining& drain, bool skips_the_folder) {
+  drain.log.refresh();
+  const wire::Commit commit{.leaving = wire::RankSet(std::vector<Rank>{1}),
+                            .skips_the_folder = skips_the_folder};
+  return drain.log.jobs().back().changes_allowed_by(commit).size();
+}
+
+TEST(Drain, OfHalfTheMembersWaitsForASaveThatReachesTheFolder) {
   Draining drain(6);
-  const auto allowed_by_rank_1 = [&] {
-    drain.log.refresh();
-    return drain.log.jobs().back().changes_allowed_by(wire::RankSet(std::vector<Rank>{1})).size();
-  };
   drain.give_notice({1, 2});
-  EXPECT_EQ(allowed_by_rank_1(), 1);
+  EXPECT_EQ(allowed_by_rank_1(drain, /*skips_the_folder=*/true), 1);
   drain.give_notice({3});
-  EXPECT_EQ(allowed_by_rank_1(), 0);
+  EXPECT_EQ(allowed_by_rank_1(drain, /*skips_the_folder=*/true), 0);
+  EXPECT_EQ(allowed_by_rank_1(drain, /*skips_the_folder=*/false), 1);
+}
+
+TEST(Drain, OfARankThatBecomesVitalWaitsForASaveThatReachesTheFolder) {
+  Draining drain(6);
+  drain.give_notice({1});
+  EXPECT_EQ(allowed_by_rank_1(drain, /*skips_the_folder=*/true), 1);
+  drain.give_notice({1}, Plan::Deadline::max(), Plan::Step::vital);
+  EXPECT_EQ(allowed_by_rank_1(drain, /*skips_the_folder=*/true), 0);
+  EXPECT_EQ(allowed_by_rank_1(drain, /*skips_the_folder=*/false), 1);
 }
 
 TEST(Drain, OfMostMembersTakesTurns) {
@@ -202,6 +216,35 @@ TEST_P(DrainInAFolder, WaitsUntilTheSaveIsThere) {
   drain.expect_to_leave({0});
   EXPECT_EQ(drain.job.members.at(1).step_in_folder(), 11);
   drain.job.expect_to_resume_from(11);
+}
+
+class DrainWithBothLevels : public InAFolder {
+ protected:
+  DrainWithBothLevels() { options_.folder_every = std::chrono::hours(1); }
+};
+
+TEST_F(DrainWithBothLevels, SkipsTheFolderIfTheJobIsSureToGoOn) {
+  Draining drain(5, options_);
+  ASSERT_THAT(drain.job.save(11, /*to_folder=*/true), all_succeed());
+  drain.give_notice({0});
+  drain.save_and_change(12);
+  drain.expect_to_leave({0});
+  EXPECT_EQ(drain.job.members.at(1).step_in_folder(), 11);
+}
+
+TEST_F(DrainWithBothLevels, WaitsForTheFolderUntilAVitalRankIsBack) {
+  Draining drain(5, options_);
+  drain.give_notice({0}, Plan::Deadline::max(), Plan::Step::vital);
+  drain.save_and_change(11);
+  drain.expect_to_leave({0});
+  EXPECT_EQ(drain.job.members.at(1).step_in_folder(), 11);
+  drain.job.expect_to_resume_from(11);
+  ASSERT_THAT(drain.job.save(12), all_succeed());
+  EXPECT_EQ(drain.job.members.at(1).step_in_folder(), 12);
+  drain.job.replace(0);
+  drain.job.expect_to_resume_from(12);
+  ASSERT_THAT(drain.job.save(13), all_succeed());
+  EXPECT_EQ(drain.job.members.at(1).step_in_folder(), 12);
 }
 
 TEST(Drain, PassesAPlainCommitBy) {

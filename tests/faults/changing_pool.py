@@ -14,6 +14,9 @@ from verdicts import bug, need
 
 SETTINGS = "WAVE_ROWS=4 WAVE_WIDTH=256 WAVE_STEPS=1000"
 SOLVER = f"env {SETTINGS} WAVE_NAP_US=60000 WAVE_SAVE=9999 WAVE_HEED=1 {folder}/wave"
+BOTH_LEVELS = SOLVER.replace(
+    "WAVE_SAVE=9999", f"WAVE_SAVE=10 WAVE_FOLDER={folder}/saves WAVE_FOLDER_EVERY_MS=3600000"
+)
 Process = subprocess.Popen[bytes]
 
 
@@ -98,6 +101,14 @@ def agent_of(host: int) -> int:
 
 def tell_to_end(host: int) -> None:
     os.kill(agent_of(host), signal.SIGTERM)
+
+
+def refuse_logins(host: int) -> None:
+    os.kill(min(pids(host)), signal.SIGKILL)  # The sshd that listens.
+
+
+def step_in_the_folder() -> int:
+    return int(sh(f"LANDFALL_SIZE=1 {BOTH_LEVELS} | grep -m 1 restored").split()[7])
 
 
 def switch_on(host: int) -> None:

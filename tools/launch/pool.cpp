@@ -62,7 +62,6 @@ std::vector<Rank> Pool::look(LaunchLog& log, const Roll& roll) {
   if (scene.job() != nullptr && !is_closed_ && (cause != nullptr) != was_closing &&
       !is_any_leaving(scene))
     state_.is_closing = !was_closing;
-  if (state_.is_closing) make_half_leave(scene);
   std::vector<Rank> come = tend_successors(scene);
   if (scene.job() == nullptr) return come;
   plan_departures(scene);
@@ -114,25 +113,11 @@ const char* Pool::cause_to_close(const Scene& scene) const {
       std::ranges::count_if(scene.leavers, [](const auto& each) { return each.second->is_forced; });
   if (2 * forced > live) return "most hosts have been told to end";
   // Every successor counts, since closing gives its berth back.
-  std::size_t room = ranks_.spares().ready().size() + state_.successions.size();
+  std::size_t room = state_.successions.size();
+  for (const Berth& spare : ranks_.spares().ready()) room += ranks_.is_fit(spare) ? 1 : 0;
   if (recovery_.min_ranks > 0) room += live - std::min<std::size_t>(live, recovery_.min_ranks);
   if (forced <= room || recovery_.restarts > 0) return nullptr;
   return "the ranks of a host that has been told to end have nowhere to go";
-}
-
-/// Only a save at which half leave waits for the folder.
-void Pool::make_half_leave(Scene& scene) {
-  const auto is_forced = [](const auto& each) { return each.second->is_forced; };
-  const auto first = std::ranges::find_if(scene.leavers, is_forced);
-  if (first == scene.leavers.end()) return;
-  std::size_t forced = std::ranges::count_if(scene.leavers, is_forced);
-  for (const Rank rank : scene.roll.live) {
-    if (forced >= scene.roll.live.size() / 2) return;
-    const Drain*& drain = scene.leavers[rank];
-    if (drain != nullptr && drain->is_forced) continue;
-    drain = first->second;
-    ++forced;
-  }
 }
 
 void Pool::let_go(const std::string& host, const Scene& scene) {
@@ -288,10 +273,10 @@ void Pool::plan_departures(const Scene& scene) {
       // It is better to go on without the rank for a while than to lose work with the host.
       const bool is_late =
           !drain->is_for_slowness && drain->deadline - scene.now < scene.now - drain->began;
-      if (step == Step::expected && is_late && (drain->is_forced || room-- > 0)) step = Step::due;
+      if (step == Step::expected && is_late && (drain->is_forced || room-- > 0)) step = Step::vital;
     } else if (item != nullptr) {
       // A loss since may have left the job too few ranks to do without this one.
-      if (step == Step::expected || (step == Step::due && !drain->is_forced && room < 0)) {
+      if (step == Step::expected || (Plan::is_due(step) && !drain->is_forced && room < 0)) {
         step = Step::withdrawn;
         ++room;
       }
@@ -300,6 +285,8 @@ void Pool::plan_departures(const Scene& scene) {
       --room;
       step = Step::due;
     }
+    const bool is_sure = !state_.is_closing && (state_.successions.contains(rank) || room >= 0);
+    if (step == Step::due && !is_sure) step = Step::vital;
     if (item == nullptr || item->step != step || item->deadline != drain->deadline)
       steps[{step, drain->deadline}].push_back(rank);
   }

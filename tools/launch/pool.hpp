@@ -129,7 +129,6 @@ class Pool {
   [[nodiscard]] bool is_any_leaving(const Scene& scene) const;
   /// Null if the job may outlive the hosts that have had SIGTERM.
   [[nodiscard]] const char* cause_to_close(const Scene& scene) const;
-  static void make_half_leave(Scene& scene);
   /// For one that has had SIGTERM.
   void let_go(const std::string& host, const Scene& scene);
   void find_leavers(Scene& scene);

@@ -26,7 +26,8 @@ Notice Notices::unheld(std::uint64_t view) const {
   return view == view_ ? notice_ : Notice();
 }
 
-void Notices::set(std::uint64_t view, Notice notice) {
+void Notices::set(std::uint64_t view, Notice notice, bool may_job_end) {
+  may_job_end_ = may_job_end;
   std::unique_lock lock(mutex_);
   if (std::exchange(view_, view) != view) {
     shown_ = {};

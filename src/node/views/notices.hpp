@@ -29,7 +29,9 @@ class Notices {
   /// What the program may see.
   [[nodiscard]] Notice of(std::uint64_t view) const;
   [[nodiscard]] Notice unheld(std::uint64_t view) const;
-  void set(std::uint64_t view, Notice notice);
+  /// As `Job::may_end_by_departures`.
+  [[nodiscard]] bool may_job_end() const { return may_job_end_; }
+  void set(std::uint64_t view, Notice notice, bool may_job_end);
   /// Its owner tells it if the view ends first.
   void add(std::uint64_t view, const std::shared_ptr<Listener>& listener);
 
@@ -45,6 +47,7 @@ class Notices {
   /// Brings what is shown up to date, and tells the listeners without the lock.
   void update(std::unique_lock<std::mutex> lock);
 
+  std::atomic<bool> may_job_end_ = false;
   mutable std::mutex mutex_;
   std::uint64_t view_ = 0;
   Notice notice_;

@@ -291,7 +291,7 @@ void ViewAgent::Reporter::pass_on_notice() {
   }
   std::ranges::sort(notice.leaving);
   std::ranges::sort(notice.coming);
-  agent_.notices.set(job.view().number, std::move(notice));
+  agent_.notices.set(job.view().number, std::move(notice), job.may_end_by_departures());
 }
 
 /// Those that this process is about to let go may be quicker than the keeper's answer.

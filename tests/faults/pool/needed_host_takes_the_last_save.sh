@@ -2,14 +2,13 @@
 # A job with both levels cannot do without a host that gets SIGTERM. The folder must have its last save before it fails.
 source "$(dirname "$0")/../harness/ssh.sh"
 on_a_pool <<'END'
-solver = SOLVER.replace("WAVE_SAVE=9999", f"WAVE_SAVE=10 WAVE_FOLDER={folder}/saves WAVE_FOLDER_EVERY_MS=3600000")
 make_pool(5, listed=5)
-job = launch(f"landfall run --job-dir job --hosts hosts --min-ranks 5 -- {solver}")
+job = launch(f"landfall run --job-dir job --hosts hosts --min-ranks 5 -- {BOTH_LEVELS}")
 expect(lambda: "took 12" in text(), "work after the first save")
 tell_to_end(3)
 expect(lambda: job.poll() is not None, "the job's end")
 step = max(map(int, re.findall(r"took (\d+)", text())))
-restored = int(sh(f"LANDFALL_SIZE=1 {solver} | grep -m 1 restored").split()[7])
+restored = step_in_the_folder()
 if job.returncode == 0 or restored < step:
     bug(f"the job gave {job.returncode}, and the folder has step {restored} and not {step}: {said()}")
 holds("; ".join(said()))
