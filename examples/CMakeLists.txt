@@ -14,6 +14,7 @@ function(landfall_example name sources)
 endfunction()
 
 landfall_example(hello hello.cpp landfall::landfall)
+landfall_example(farm farm.cpp landfall::landfall)
 landfall_example(rays rays.cpp landfall::landfall)
 landfall_example(survivor survivor.cpp landfall::landfall)
 landfall_example(onetbb_example onetbb.cpp landfall::onetbb)

@@ -38,7 +38,7 @@ def quota(host):
 
 @contextlib.contextmanager
 def neighbours(host):
-    hogs = [subprocess.Popen(["taskset", "-c", str(cores[host]), "sh", "-c", "while :; do :; done"]) for _ in range(2)]
+    hogs = [subprocess.Popen(["taskset", "-c", str(cores[host]), "sh", "-c", "while :; do :; done"], start_new_session=True) for _ in range(2)]
     yield
     for hog in hogs:
         hog.kill()
