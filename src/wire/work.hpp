@@ -14,16 +14,29 @@ struct Work {
   std::uint64_t expected_ns = 0;
   std::uint64_t spent_ns = 0;
   std::uint64_t waited_ns = 0;   ///< The program's threads were ready to run, and had no core.
-  std::uint64_t crowded_ns = 0;  ///< The most of that which the process's own threads can explain.
+  std::uint64_t crowded_ns = 0;  ///< The most of that which the job's own threads can explain.
+  std::uint64_t ran_ns = 0;      ///< The program's threads had a core.
+  std::uint64_t busiest_ns = 0;  ///< One of them alone had.
 
   bool operator==(const Work&) const = default;
   friend Work operator+(const Work& a, const Work& b) {
     return {a.elapsed_ns + b.elapsed_ns, a.expected_ns + b.expected_ns, a.spent_ns + b.spent_ns,
-            a.waited_ns + b.waited_ns, a.crowded_ns + b.crowded_ns};
+            a.waited_ns + b.waited_ns,   a.crowded_ns + b.crowded_ns,   a.ran_ns + b.ran_ns,
+            a.busiest_ns + b.busiest_ns};
   }
   friend Work operator-(const Work& a, const Work& b) {
     return {a.elapsed_ns - b.elapsed_ns, a.expected_ns - b.expected_ns, a.spent_ns - b.spent_ns,
-            a.waited_ns - b.waited_ns, a.crowded_ns - b.crowded_ns};
+            a.waited_ns - b.waited_ns,   a.crowded_ns - b.crowded_ns,   a.ran_ns - b.ran_ns,
+            a.busiest_ns - b.busiest_ns};
+  }
+
+  /// Its threads are among some that ran for `all_ns` on so many cores. Four equally busy threads
+  /// on one core wait for each other up to three quarters of the time.
+  void share_cores(std::size_t cores, std::uint64_t all_ns, std::uint64_t their_busiest_ns) {
+    const double room = static_cast<double>(cores) * static_cast<double>(their_busiest_ns);
+    const auto demand = static_cast<double>(all_ns);
+    if (demand > room)
+      crowded_ns += static_cast<std::uint64_t>(static_cast<double>(spent_ns) * (1 - room / demand));
   }
 
   [[nodiscard]] bool has_tasks() const { return expected_ns > 0 && spent_ns > 0; }

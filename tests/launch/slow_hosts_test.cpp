@@ -92,6 +92,18 @@ TEST_F(SlowHost, IsNotAHubThatWaitsForItsOwnThreads) {
   EXPECT_THAT(run(1min, hub(0)), ElementsAre("0"));  // Its threads have cores of their own.
 }
 
+TEST_F(SlowHost, IsNotOneWhoseWorkersTakeTurnsOnItsCores) {
+  const auto four_workers_on = [](std::size_t cores) {
+    return [=](Rank rank) {
+      wire::Work crowded = work(4, 4) + wire::Work{.waited_ns = 15'000'000'000};
+      crowded.share_cores(cores, 5'000'000'000, 1'250'000'000);
+      return rank > 0 ? work(1) : crowded;
+    };
+  };
+  EXPECT_THAT(run(1h, four_workers_on(1)), IsEmpty());
+  EXPECT_THAT(run(1min, four_workers_on(4)), ElementsAre("0"));
+}
+
 TEST_F(SlowHost, IsNotOneThatSlowsDownWithTheRestAndSaysSoFirst) {
   run(5s, [](Rank) { return work(1); });
   const auto all = [&](Rank rank) {

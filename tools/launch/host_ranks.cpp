@@ -254,6 +254,9 @@ void HostRanks::look_after() {
 
 void HostRanks::report_work() {
   next_work_report_ = Clock::now() + bootstrap::WorkFile::period(setup_.slow_after());
+  std::map<Rank, wire::Work> laps;
+  std::uint64_t ran_ns = 0;
+  std::uint64_t busiest_ns = 0;
   for (auto& [rank, child] : children_) {
     const std::optional<wire::Work> total = bootstrap::WorkFile::read(file_of(rank, "work"));
     if (!total || !heeds_notices(rank)) continue;
@@ -262,7 +265,13 @@ void HostRanks::report_work() {
     if (total->elapsed_ns <= told.elapsed_ns || total->expected_ns <= told.expected_ns ||
         total->spent_ns <= told.spent_ns)
       continue;
-    link_.send({Kind::work, rank, child.number, 0, 0, wire::pack(*total - told)});
+    const wire::Work& lap = laps[rank] = *total - told;
+    ran_ns += lap.ran_ns;
+    busiest_ns = std::max(busiest_ns, lap.busiest_ns);
+  }
+  for (auto& [rank, lap] : laps) {
+    if (laps.size() > 1) lap.share_cores(cores_, ran_ns, busiest_ns);
+    link_.send({Kind::work, rank, children_.at(rank).number, 0, 0, wire::pack(lap)});
   }
 }
 

@@ -9,6 +9,7 @@
 #include "launch/guardian.hpp"
 #include "launch/link.hpp"
 #include "launch/process_tree.hpp"
+#include "os/affinity.hpp"
 #include "wire/work.hpp"
 
 namespace landfall::launch {
@@ -85,6 +86,7 @@ class HostRanks {
   bool are_files_old_ = false;
   Clock::time_point next_mending_{};
   Clock::time_point next_work_report_{};
+  std::size_t cores_ = os::allowed_cores().size();
   int refusal_ = 0;
   std::map<Rank, Child> children_;
   // Only in a lasting job.

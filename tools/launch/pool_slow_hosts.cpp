@@ -72,7 +72,10 @@ bool Pool::has_settled_move(const Drain& drain, const Scene& scene) {
   const bool is_overtaken = std::ranges::any_of(state_.drains, [&](const auto& each) {
     return !each.second.is_for_slowness && std::ranges::count(each.second.hosts, host) > 0;
   });
-  if (is_overtaken) return true;
+  if (is_overtaken) {
+    state_.slow_hosts.call_off(host);
+    return true;
+  }
   const std::vector<Rank> ranks = ranks_on(drain.hosts, scene);
   if (ranks.empty()) {
     ranks_.spares().set_aside_as_slow(host, scene.now + pause_of_a_slow_host);
@@ -94,9 +97,12 @@ bool Pool::fall_back_on_slow_hosts(LaunchLog& log, const Roll& roll) {
   std::erase_if(state_.drains, [&](const auto& each) {
     const Drain& drain = each.second;
     if (!drain.is_for_slowness) return false;
+    bool is_too_late = false;
     for (const Rank rank : ranks_on(drain.hosts, scene)) {
       if (state_.successions.contains(rank)) withdraw(rank, scene, /*is_host_at_fault=*/false);
+      is_too_late |= state_.successions.contains(rank);
     }
+    if (is_too_late) return false;
     state_.slow_hosts.call_off(drain.hosts.front());
     return has_gained = true;
   });

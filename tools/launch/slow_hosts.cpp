@@ -86,28 +86,23 @@ std::vector<SlowHosts::Finding> SlowHosts::review(std::span<const Report> report
   const double typical = median(std::move(paces));
   const Calendar::time_point typical_at = median(std::move(times));
   std::vector<Finding> findings;
-  for (auto& entry : hosts_) {
-    const std::string& host = entry.first;
-    Evidence& evidence = entry.second;
-    const auto is_being_left = [&](const Move& move) {
-      return move.handicap == 0 && move.host == host && overlap(move.ranks, evidence.ranks);
-    };
-    if (!evidence.work.has_tasks() || std::ranges::any_of(moves_, is_being_left)) continue;
+  for (auto& [host, evidence] : hosts_) {
+    if (!evidence.work.has_tasks()) continue;
     // Hosts with longer tasks may have slowed down as much, and have yet to say so.
     if (!weigh(evidence, typical) || typical_at <= evidence.suspected_at) continue;
     const double slowdown = evidence.work.hosts_pace() / typical;
     findings.push_back({host, slowdown, !std::exchange(evidence.is_known, true),
-                        blame_ranks(evidence, slowdown, now)});
+                        blame_ranks(host, slowdown, now)});
     if (!findings.back().earlier_host.empty()) evidence.slow_for = {};
   }
   std::ranges::sort(findings, std::greater{}, &Finding::slowdown);
   return findings;
 }
 
-std::string SlowHosts::blame_ranks(const Evidence& evidence, double slowdown,
+std::string SlowHosts::blame_ranks(const std::string& host, double slowdown,
                                    Calendar::time_point now) {
   const auto move = std::ranges::find_if(moves_, [&](const Move& each) {
-    return each.handicap == 0 && overlap(each.ranks, evidence.ranks);
+    return each.handicap == 0 && each.host != host && overlap(each.ranks, hosts_.at(host).ranks);
   });
   if (move == moves_.end()) return {};
   move->handicap = static_cast<std::uint32_t>(100 * std::min(slowdown, 1e6));
@@ -140,6 +135,7 @@ bool SlowHosts::may_move_from(const std::string& host) const {
 
 void SlowHosts::note_move(const std::string& host, std::vector<Rank> ranks,
                           Calendar::time_point now) {
+  call_off(host);
   moves_.push_back({host, std::move(ranks), now + life_of_a_move});
 }
 

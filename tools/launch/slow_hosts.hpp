@@ -35,7 +35,7 @@ class SlowHosts {
   /// For a host of the last findings.
   [[nodiscard]] bool may_move_from(const std::string& host) const;
   void note_move(const std::string& host, std::vector<Rank> ranks, Calendar::time_point now);
-  /// The ranks have stayed after all.
+  /// The ranks stay after all, or go for another reason.
   void call_off(const std::string& host);
 
   /// What a supervisor hands on. The next one gathers its own evidence.
@@ -71,7 +71,7 @@ class SlowHosts {
   /// Whether the host has been slow for long enough.
   bool weigh(Evidence& evidence, double typical) const;
   /// Returns the earlier host, if the ranks have just come from one that seemed slow.
-  std::string blame_ranks(const Evidence& evidence, double slowdown, Calendar::time_point now);
+  std::string blame_ranks(const std::string& host, double slowdown, Calendar::time_point now);
   void forget_moves(Calendar::time_point now);
 
   Duration patience_;

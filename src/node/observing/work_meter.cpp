@@ -57,13 +57,9 @@ void WorkMeter::Reader::add_waits(wire::Work& work) {
   threads_ = std::move(threads);
   work.waited_ns = programs.waiting.count();
   work.crowded_ns = landfalls.count();
-  // Four equally busy workers on one core wait for each other up to three quarters of the time.
-  const double room = static_cast<double>(meter_.cores_) * static_cast<double>(busiest.count());
-  const auto demand = static_cast<double>(programs.running.count());
-  if (demand > room) {
-    work.crowded_ns +=
-        static_cast<std::uint64_t>(static_cast<double>(work.spent_ns) * (1 - room / demand));
-  }
+  work.ran_ns = programs.running.count();
+  work.busiest_ns = busiest.count();
+  work.share_cores(meter_.cores_, work.ran_ns, work.busiest_ns);
 }
 
 }  // namespace landfall::detail
