@@ -80,6 +80,9 @@ class Agents {
   void give_up(Place place, const Exit& exit, const std::string& cause);
 
   [[nodiscard]] bool is_present(Place place) const { return seats_[place].hello.has_value(); }
+  [[nodiscard]] std::uint64_t life_of(Place place) const {
+    return seats_[place].hello.value_or(Hello{}).life;
+  }
   [[nodiscard]] bool is_awaited(Place place) const {
     return seats_[place].has_link && !is_present(place);
   }

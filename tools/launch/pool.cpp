@@ -158,7 +158,7 @@ void Pool::tend_hosts(const Scene& scene) {
   }
   std::vector<std::string> back;
   for (auto& [host, absence] : spares.absences()) {
-    if (!absence.is_whole || absence.berths.empty() || ranks_.is_draining(host)) continue;
+    if (absence.berths.empty() || ranks_.is_draining(host)) continue;
     const bool is_awaited = absence.until != Calendar::time_point::max();
     const bool is_time = is_awaited && scene.now >= absence.next_try && scene.roll.is_recovering;
     bool is_there = true;
@@ -167,7 +167,10 @@ void Pool::tend_hosts(const Scene& scene) {
       if (absence.until == Calendar::time_point{}) ranks_.forget_last_agent(berth.place);
       const Presence presence = ranks_.presence_of(berth.place);
       is_there = is_there && presence == Presence::heard;
-      absence.has_lost_its_agent |= presence == Presence::absent;
+      const std::uint64_t life = ranks_.life_of(berth.place);
+      const std::uint64_t last_life = std::exchange(absence.lives[berth.place], life);
+      absence.has_lost_its_agent |=
+          presence == Presence::absent || (last_life != 0 && life != last_life);
       if (presence != Presence::absent || !is_time) continue;
       ranks_.summon(berth.place);
       absence.next_try = scene.now + pause_between_tries;

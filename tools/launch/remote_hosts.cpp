@@ -55,6 +55,11 @@ RemoteRanks::Presence RemoteRanks::presence_of(Place place) {
   return presence(place);
 }
 
+std::uint64_t RemoteRanks::life_of(Place place) {
+  const std::scoped_lock lock(agents_.mutex());
+  return agents_.life_of(place);
+}
+
 std::vector<std::string> RemoteRanks::hosts_with_notice() {
   const std::scoped_lock lock(agents_.mutex());
   std::vector<std::string> names;

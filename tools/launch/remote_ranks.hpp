@@ -67,6 +67,8 @@ class RemoteRanks final : public Ranks {
   [[nodiscard]] std::vector<Place> places_of(const std::string& host) const;
   /// Of the agent there. One that has fallen silent is `going` too.
   Presence presence_of(Place place);
+  /// Of the agent there, or 0.
+  std::uint64_t life_of(Place place);
   /// Those whose agents have had SIGTERM, and have not been released.
   std::vector<std::string> hosts_with_notice();
   /// Whether the rank's process is a child of such an agent, or was one.

@@ -41,9 +41,12 @@ class Spares {
     Calendar::time_point next_try{};  ///< To start an agent there.
     bool has_lost_its_agent = false;
     bool is_slow = false;  ///< Nothing else speaks against it.
+    /// The life of the agent that was last seen in each place. The next may follow it with no gap.
+    std::map<Place, std::uint64_t> lives{};
 
     static auto fields(auto& m) {
-      return std::tie(m.berths, m.is_whole, m.until, m.next_try, m.has_lost_its_agent, m.is_slow);
+      return std::tie(m.berths, m.is_whole, m.until, m.next_try, m.has_lost_its_agent, m.is_slow,
+                      m.lives);
     }
   };
 
