@@ -21,13 +21,17 @@ from scenarios.harness.verdict import Outcome
 class Cores:
     """The cores that this process may use, lent out to scenarios."""
 
-    def __init__(self) -> None:
+    def __init__(self, are_shared: bool) -> None:
+        self.are_shared = are_shared
         self.free = sorted(os.sched_getaffinity(0))
         self.count = len(self.free)
         self.returned = threading.Condition()
 
     @contextlib.contextmanager
     def borrow(self, wanted: int) -> Iterator[list[int]]:
+        if self.are_shared:
+            yield self.free
+            return
         wanted = min(wanted, self.count)
         with self.returned:
             self.returned.wait_for(lambda: len(self.free) >= wanted)
@@ -49,12 +53,13 @@ def command_for(scenario: Scenario, cores: list[int], options: argparse.Namespac
         *([] if os.geteuid() == 0 else ["--map-root-user"]),
         *(sys.executable, "-B", "-u", "-m", "scenarios.harness.play", scenario.name),
         *options.set,
+        *([] if scenario.seed is None else [f"seed={scenario.seed}"]),
     ]
 
 
 def run(scenario: Scenario, cores: Cores, options: argparse.Namespace) -> Outcome:
     programs = options.build / "tests/scenarios"
-    log = programs / "logs" / f"{scenario.name}.log"
+    log = programs / "logs" / f"{scenario.title}.log"
     log.parent.mkdir(parents=True, exist_ok=True)
     with cores.borrow(scenario.cores) as lent, log.open("w") as output:
         began, folder = time.monotonic(), tempfile.mkdtemp(prefix="scenario-")
@@ -78,7 +83,7 @@ def run(scenario: Scenario, cores: Cores, options: argparse.Namespace) -> Outcom
     else:
         shutil.rmtree(folder, ignore_errors=True)
     took = time.monotonic() - began
-    print(f"{outcome.name:6} {took:4.0f} s  {scenario.name}: {last_words}\n", end="", flush=True)
+    print(f"{outcome.name:6} {took:4.0f} s  {scenario.title}: {last_words}\n", end="", flush=True)
     return outcome
 
 
@@ -89,7 +94,9 @@ def parse_options() -> argparse.Namespace:
     add("--list", action="store_true", help="say what each scenario shows, and run none")
     add("--control", action="store_true", help="run those that have a control, without the fault")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="change a parameter")
+    add("--seeds", type=int, nargs=2, metavar=("FIRST", "LAST"), help="for each that takes a seed")
     add("--limit", type=int, metavar="SECONDS", help="in place of each scenario's time limit")
+    add("--at-once", type=int, metavar="N", help="share all cores, which can make deadlines fail")
     add("--keep", action="store_true", help="keep the logs and records even if it holds")
     add("--build", type=lambda text: Path(text).resolve(), required=True, help="the build folder")
     return parser.parse_args()
@@ -112,12 +119,15 @@ def main() -> int:
     if options.control:
         scenarios = [scenario for scenario in scenarios if scenario.has_control]
         options.set.append("control=True")
+    if options.seeds:
+        seeds = range(options.seeds[0], options.seeds[1] + 1)
+        scenarios = [each for scenario in scenarios for each in scenario.with_seeds(seeds)]
     if options.list:
         for scenario in scenarios:
             print(f"{scenario.name}\n    {scenario.summary}")
         return 0
-    cores = Cores()
-    with ThreadPoolExecutor(cores.count) as pool:
+    cores = Cores(are_shared=bool(options.at_once))
+    with ThreadPoolExecutor(options.at_once or cores.count) as pool:
         outcomes = list(pool.map(lambda scenario: run(scenario, cores, options), scenarios))
     held = outcomes.count(Outcome.holds)
     print(f"{held} of {len(outcomes)} hold. The logs are in {options.build}/tests/scenarios/logs.")

@@ -5,7 +5,7 @@ import importlib
 import inspect
 import pkgutil
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TypeVar
 
 import scenarios
@@ -20,6 +20,15 @@ class Scenario:
     play: Callable[..., str]
     limit: int = 170
     cores: int = 4
+    seed: int | None = None  # In place of its own.
+
+    @property
+    def title(self) -> str:
+        return self.name if self.seed is None else f"{self.name}-{self.seed}"
+
+    def with_seeds(self, seeds: range) -> list["Scenario"]:
+        has_seed = "seed" in inspect.signature(self.play).parameters
+        return [replace(self, seed=seed) for seed in seeds] if has_seed else [self]
 
     @property
     def has_control(self) -> bool:

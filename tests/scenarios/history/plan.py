@@ -50,6 +50,7 @@ _OPTIONS = {
     "LANDFALL_MAX_SOCKETS": [32, 32, 40],
     "LANDFALL_PROGRESS_THREADS": [2, 3, 8, 16],
 }
+_LANES = {"LANDFALL_SHARDS": [1, 2, 3, 4], "DECLARES_URGENT": [1, 1, 1, 1, 0]}
 
 
 @dataclass
@@ -63,6 +64,7 @@ class Plan:
     default_options: bool = False
     faults: str = ""  # With commas, in place of the profile's.
     timeout_ms: int = 6000
+    has_lanes: bool = False  # Shards, and an urgent channel.
 
     def __post_init__(self) -> None:
         self.dice = random.Random(self.seed)
@@ -75,6 +77,7 @@ class Plan:
         self.load: dict[str, object] = {
             **{name: self.dice.choice(values) for name, values in _LOADS.items()},
             "SEED": self.seed,
+            "URGENT_SHARE": 60 * self.has_lanes,
             "MOST_HELD": 1200 * MIB // max(self.ranks, 4),
             "LANDFALL_PEER_TIMEOUT": f"{self.timeout_ms}ms",
         }
@@ -88,4 +91,6 @@ class Plan:
         for name, values in _OPTIONS.items():
             if not self.default_options and self.dice.random() < 0.5:
                 options[name] = self.dice.choice(values)
+        if self.has_lanes:
+            options |= {name: self.dice.choice(values) for name, values in _LANES.items()}
         return options

@@ -14,6 +14,7 @@ def record_a_run(plan: Plan) -> RecordedJob:
 
 
 @scenario(limit=230)
+@scenario("with_lanes", limit=230, has_lanes=True)
 def random_load(
     seed: int = 7,
     seconds: float = 30,
@@ -22,9 +23,11 @@ def random_load(
     default_options: bool = False,
     faults: str = "",
     timeout_ms: int = 6000,
+    has_lanes: bool = False,
 ) -> str:
-    """Every promise holds for a random mix of all requests, under random faults."""
-    plan = Plan(seed, seconds, profile, ranks, default_options, faults, timeout_ms)
+    """Every promise holds for a random mix of all requests, under random faults.
+    With lanes, ranks have up to four shards, and most records go by an urgent channel."""
+    plan = Plan(seed, seconds, profile, ranks, default_options, faults, timeout_ms, has_lanes)
     breaches, report = record_a_run(plan).check()
     print(*report, sep="\n")
     expect(not breaches, "".join(breaches[:1]))

@@ -88,6 +88,8 @@ std::shared_ptr<Flow> draw_flow(u64 slot, i64 number) {
   flow->channel = agreed.percent(60) ? agreed.among({0, 0, 1, 0xfffffffe}) : 100 + slot / 10;
   flow->size_class = agreed.among(
       {tiny, tiny, small, small, small, medium, medium, medium, large, large, huge, mixed, mixed});
+  const bool has_records = flow->size_class == tiny || flow->size_class == small;
+  if (has_records && flow->seed % 100 < settings.urgent_share) flow->channel = urgent_channel;
   const u64 most = std::array<u64, 6>{
       settings.longest_burst, settings.longest_burst, 100, 20, 3, 50}[flow->size_class];
   flow->count = 1 + agreed.below(agreed.percent(15) ? most : std::min<u64>(most, 30));

@@ -69,6 +69,7 @@ void join() {
   header->generation = node->generation();
   header->joined_at = now_ns();
   if (setting("COOPERATE", 0) != 0) pool->cooperate([] { return node->make_idle_wait(); });
+  if (setting("DECLARES_URGENT", 0) != 0) node->channel(urgent_channel).make_urgent();
   node->on_peer_event(handle_event);
   if (setting("WATCH", 0) != 0) node->watch(Sources::any());
 }

@@ -25,12 +25,15 @@ struct Settings {
   double wildcard_share = setting("WILDCARD_SHARE", 25);
   double handler_share = setting("HANDLER_SHARE", 25);
   double common_tag_share = setting("COMMON_TAG_SHARE", 50);
+  /// Of the flows of records, on `urgent_channel`.
+  u64 urgent_share = setting("URGENT_SHARE", 0);
   double delayed_job_share = setting("DELAYED_JOB_SHARE", 0);
   unsigned workers = setting("WORKERS", 2);
   /// Damages buffers as a faulty library would, to show that the checks notice.
   bool sabotages = setting("SABOTAGE", 0) != 0;
 };
 
+inline constexpr u32 urgent_channel = 2;
 inline constexpr u64 most_records = 1 << 22;
 
 inline const Settings settings;
