@@ -17,6 +17,6 @@ failure for others. Making the final commit first would fail the same jobs, and 
 
 **Cost.** A program that wrote its results before `finish` now also fails if it is killed during the deletion, as it did a moment later.
 
-**Left.** A launcher of your own that restarts the rank sees only the new process, which gets `finished`.
+**Left.** A launcher of your own that restarts the rank sees only the new process, which gets `finished`. That was [mended later](restart-hides-a-loss-in-finish.md).
 
 **Tests.** `JobStatus.IsZeroOnlyIfEveryFailureWasMadeUpFor`, and `checkpoints/finished_job_leaves_checkpoint`, which used to demand the 0.

@@ -314,7 +314,7 @@ std::optional<Entry> Arbiter::retire_the_unheard(Clock::time_point now) {
 
 /// Otherwise the job would shrink, only to grow again a moment later.
 bool Arbiter::expects_a_replacement(Clock::time_point now, Clock::duration replacement_time) {
-  if (job_.is_done()) return false;
+  if (job_.is_past_its_work()) return false;
   const auto vacant = std::ranges::count_if(job_.roster(), &wire::Member::is_vacancy);
   const bool is_too_small = job_.size() - vacant < min_ranks_;
   bool is_expected = false;

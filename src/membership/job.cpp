@@ -73,7 +73,7 @@ std::vector<wire::Member> Job::changes_allowed_by(const wire::Commit& commit) co
 void Job::begin_view(std::uint64_t number) {
   is_view_spent_ = false;
   view_ = {number, places(), endings_, checkpoint_, changes()};
-  if (!checkpoint_ || checkpoint_->number < removing_commit) workers_ = view_.places;
+  if (!is_past_its_work()) workers_ = view_.places;
   std::erase_if(unwitnessed_, [this](const Ousted& each) { return is_held(each.process.rank); });
 }
 
@@ -158,6 +158,8 @@ bool Job::contradicts(const wire::Commit& commit) const {
 }
 
 bool Job::is_done() const { return checkpoint_ && checkpoint_->number == final_commit; }
+
+bool Job::is_past_its_work() const { return checkpoint_ && checkpoint_->number >= removing_commit; }
 
 std::vector<wire::Member> Job::vacancies() const {
   std::vector<wire::Member> vacancies;

@@ -136,6 +136,9 @@ class Job {
   [[nodiscard]] bool contradicts(const wire::Commit& commit) const;
   /// Whether the program has said that its work is done.
   [[nodiscard]] bool is_done() const;
+  /// Whether it has, or is clearing its checkpoint folder in order to. No later view can do a lost
+  /// rank's work again.
+  [[nodiscard]] bool is_past_its_work() const;
 
   [[nodiscard]] const Plan& plan() const { return plan_; }
   /// What of it the program has notice of.

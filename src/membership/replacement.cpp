@@ -67,16 +67,20 @@ void succeed_to_rank(wire::Member& self, const Job& job) {
   self.generation = job.roster()[self.rank].generation + 1;
 }
 
+/// A restart's status would stand for that of the lost process, which may have had results to
+/// write.
+void refuse_if_results_may_be_lost(const Joiner& joiner, const Log& log, const Job& job) {
+  const Rank rank = joiner.self.rank;
+  if (!job.is_past_its_work() || joiner.options.spare || &job != &log.jobs().back()) return;
+  if (job.workers().empty() || job.workers()[rank].is_vacancy()) return;
+  give_up("rank {} was lost {}, so its results may be missing", rank,
+          job.is_done() ? "after the job's final commit" : "while `finish` deleted the checkpoint");
+}
+
 /// A script's next stage looks for each rank where this one last had it. So a rank that has moved
 /// to another host takes its place, and gives it up at once.
 [[noreturn]] void leave_finished_job(Joiner& joiner, Log& log, const Job& job) {
   wire::Member& self = joiner.self;
-  // Its status would stand for that of the lost process, which may have had results to write.
-  if (!joiner.options.spare && &job == &log.jobs().back() && !job.workers().empty() &&
-      !job.workers()[self.rank].is_vacancy()) {
-    give_up("rank {} was lost after the job's final commit, so its results may be missing",
-            self.rank);
-  }
   insist(joiner, [&] {
     log.append([&]() -> std::optional<Entry> {
       const wire::Member& present = job.roster()[self.rank];
@@ -109,7 +113,9 @@ void enter(Joiner& joiner, Log& log, const Job& job, bool was_vacant) {
     if (!job.has_named(self.life)) canvass.ask(predecessor());
     log.append([&]() -> std::optional<Entry> {
       refuse_if_aborted(log);
-      if (job.has_named(self.life) || job.is_done()) return std::nullopt;
+      if (job.has_named(self.life)) return std::nullopt;
+      refuse_if_results_may_be_lost(joiner, log, job);
+      if (job.is_done()) return std::nullopt;
       if (joiner.options.spare && !job.is_open(self.rank)) throw VacancyFilled();
       if (was_vacant && job.is_held(self.rank)) report_superseded(self.rank);
       if (job.holders().size() <= (job.is_held(self.rank) ? 1 : 0)) report_end(self.rank);

@@ -311,8 +311,10 @@ TEST_F(InAFolder, ACheckpointWhoseFilesCannotBeDeletedIsNotResumedAfterFinish) {
 }
 
 TEST_F(InAFolder, FinishFailsWhileACheckpointIsLeftAndThatIsTheNewest) {
-  Job job(2, options_);
+  Job job(3, options_);
   job.start_and_save(10);
+  job.lose(0);  // Only a rank that had no part in the last work may come back during `finish`.
+  job.expect_to_resume_from(10);
   {
     const FileHook hook(file("").parent_path(), refusing({"remove", "rename"}));
     EXPECT_THAT(job.save(20), all_succeed());

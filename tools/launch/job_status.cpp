@@ -26,9 +26,10 @@ bool went_on_without(const Ending& ending, const Job& stage) {
   return worker.is_vacancy() || worker.generation > ending.generation;
 }
 
-/// Whether the view that made the stage's final commit had this rank.
+/// Whether the view that ended the stage's work had this rank.
 bool was_finished_with(const Job& stage, Rank rank) {
-  return stage.is_done() && !stage.workers().empty() && !stage.workers()[rank].is_vacancy();
+  return stage.is_past_its_work() && !stage.workers().empty() &&
+         !stage.workers()[rank].is_vacancy();
 }
 
 /// Whether only a script was killed, after the stage's program had exited with 0.
@@ -69,7 +70,7 @@ bool is_made_up_for(const Ending& ending, const History& log) {
   if (went_on_without(ending, stage)) return true;
   if (!was_restarted) return false;
   // A program may have had results to write, and no checkpoint is left to make them again.
-  if (stage.is_done()) return came_between_stages(ending, stage, log);
+  if (stage.is_past_its_work()) return came_between_stages(ending, stage, log);
   // Without views, only a script itself knows whether it had finished a stage that it skips.
   return stage.roster()[ending.rank].generation > ending.generation ||
          has_begun_a_later_stage(ending.rank, *ending.stage, log) ||
@@ -152,7 +153,7 @@ bool is_beyond_remedy(const Ending& ending, const History& log) {
   if (log.abort() || ending.notes.has(Note::aborted)) return true;
   if (!ending.stage || *ending.stage >= log.jobs().size()) return false;
   const Job& stage = log.jobs()[*ending.stage];
-  return stage.is_done() && !went_on_without(ending, stage) &&
+  return stage.is_past_its_work() && !went_on_without(ending, stage) &&
          !came_between_stages(ending, stage, log);
 }
 
@@ -171,6 +172,9 @@ JobStatus status_of(std::span<const Ending> endings, const History& log, const D
             fmt::format("the job never made up for the failure of rank {}, so its work may be "
                         "missing",
                         ending.rank)};
+  }
+  if (demands.was_cut_short) {
+    return {128 + SIGTERM, "the job was ended for its hosts' notices, so its work may be missing"};
   }
   const auto has_joined = [](const Ending& ending) { return ending.notes.has(Note::joined); };
   const bool has_no_job = log.jobs().empty() && std::ranges::none_of(endings, has_joined);

@@ -47,10 +47,12 @@ struct Ending {
   }
 };
 
-/// What the user has asked of the job.
+/// What the user has asked of the job, and whether it was given the time.
 struct Demands {
   Rank min_ranks = 0;
   bool must_be_joined = false;  ///< The ranks are known to run a program that uses Landfall.
+  /// The launcher has ended the job unasked. A rank that obliges with 0 has not done its work.
+  bool was_cut_short = false;
 };
 
 struct JobStatus {

@@ -77,6 +77,7 @@ class Supervisor {
     }
     remember();
     if (pool_ != nullptr) pool_->close();
+    demands_.was_cut_short = was_cut_short();
     const JobStatus status = status_of(endings_, history(), demands_);
     if (!status.reason.empty()) say(status.reason);
     if (failures_ > failures_named) {
@@ -131,6 +132,12 @@ class Supervisor {
     return phase_ == Phase::running && interrupted_by_ == 0;
   }
 
+  /// An agent may pass its signal on before the supervisor does.
+  [[nodiscard]] bool was_cut_short() const {
+    if (pool_ == nullptr || !pool_->is_closing()) return false;
+    return interrupted_by_ != 0 || log_->job() == nullptr || !log_->job()->is_done();
+  }
+
   void look_at(Pool& pool) {
     for (const Rank rank : pool.look(*log_, {live_, left_out_, is_recovering()})) {
       left_out_.erase(rank);
@@ -163,7 +170,7 @@ class Supervisor {
     next_look_for_stops_ = Clock::now() + stop_period;
     const membership::Job* const job = log_ != nullptr ? log_->job() : nullptr;
     const bool can_replace =
-        is_recovering() && restarts_.left() > 0 && (job == nullptr || !job->is_done());
+        is_recovering() && restarts_.left() > 0 && (job == nullptr || !job->is_past_its_work());
     std::erase_if(outlasting_,
                   [this](Rank rank) { return !live_.contains(rank) || !ranks_.stop_of(rank); });
     const bool have_some_ended =
@@ -473,7 +480,7 @@ class Supervisor {
       return !member.is_vacancy() && job.holds(member);
     };
     const bool has_begun = job.view().number > 0 || (resumes_ > 0 && job.holders().empty());
-    return has_begun && !job.is_done() &&
+    return has_begun && !job.is_past_its_work() &&
            std::ranges::any_of(ended, std::bind_front(&Supervisor::keeps_a_folder, this)) &&
            std::ranges::none_of(ended, is_final) &&
            std::ranges::none_of(job.view().places, may_run) &&
@@ -548,10 +555,10 @@ class Supervisor {
   Remedy recover_from(const Ending& end) {
     const membership::Job* const job = log_ != nullptr ? log_->job() : nullptr;
     const bool is_over =
-        job != nullptr && job->is_done() && !may_be_part_of_a_script(*job, history());
+        job != nullptr && job->is_past_its_work() && !may_be_part_of_a_script(*job, history());
     // The others may still be writing results that nothing can make again, so they are left to end.
     if (is_over && !end.is_own_failure()) {
-      say(end.describe() + ", after the final commit");
+      say(end.describe() + (job->is_done() ? ", after the final commit" : ", during `finish`"));
       leave_out(end.rank);
       return Remedy::left_out;
     }
