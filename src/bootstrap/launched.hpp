@@ -16,6 +16,10 @@ bool is_child_of_a_rank();
 inline constexpr const char* unnamed_stage = "unnamed-program-";
 std::string make_unnamed_stage();
 
+/// A job that has lost all its ranks goes on as a new stage, since a name is used once. That stage
+/// starts with this.
+inline constexpr const char* resumed_stage = "resumed-";
+
 /// `landfall run` repeats its `--stage` here if it will restart nothing. A restart could not tell
 /// which of a script's programs had used that stage.
 inline constexpr const char* shared_stage_variable = "LANDFALL_SHARED_STAGE";

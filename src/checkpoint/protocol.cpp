@@ -177,6 +177,11 @@ void Protocol::enter(const View& view) {
       last_ = value_in<Label>(committed->note, saved_note);
     }
   });
+  if (background_ && !committed) {
+    const unsigned resumes = OwnNode(node_).core().resumes_a_commit ? 1 : 0;
+    if (group_->reduce(std::vector{resumes}, Reduce::max).front() != 0)
+      loss_in_memory_ = {ErrorCode::bad_checkpoint, "the last checkpoint was lost with all ranks"};
+  }
   logged_sequence_ = last_.sequence;
   is_last_in_folder_ = folder_ && (!background_ || last_.sequence == 0);
   if (last_.sequence > 0 && background_) folder_->take_up(*group_, standing);

@@ -190,6 +190,15 @@ class LogRegistry final : public bootstrap::Registry {
     return job != nullptr ? job->transcript().bytes_from(0, SIZE_MAX) : encode(founding(roster));
   }
 
+  /// As far as this process has read the log. The root and each replacement have.
+  [[nodiscard]] bool resumes_a_commit() const {
+    const auto has_committed = [this](const Job& job) {
+      return job.stage() != stage_ && job.checkpoint();
+    };
+    return log_ && options_.stage.value_or("").starts_with(bootstrap::resumed_stage) &&
+           std::ranges::any_of(log_->jobs(), has_committed);
+  }
+
  private:
   [[nodiscard]] Entry founding(const Roster& roster) const {
     return {Entry::Kind::found, roster, stage_, bootstrap::program_of(options_)};
@@ -261,6 +270,7 @@ bootstrap::Membership join_as_rank(const Options& options, Roster& abandoned) {
   membership.entries = registry.entries_of(membership.roster);
   membership.owes_a_pledge = has_a_keeper_by_itself(options);
   membership.join_began = began;
+  membership.resumes_a_commit = registry.resumes_a_commit();
   return membership;
 }
 

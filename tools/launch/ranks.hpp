@@ -4,12 +4,14 @@
 #include <optional>
 #include <string>
 
+#include "bootstrap/launched.hpp"
 #include "launch/job_status.hpp"
 
 namespace landfall::launch {
 
-/// A job that has lost all its ranks goes on as a new stage, since a name is used once.
-inline std::string stage_of_resume(unsigned count) { return "resumed-" + std::to_string(count); }
+inline std::string stage_of_resume(unsigned count) {
+  return bootstrap::resumed_stage + std::to_string(count);
+}
 
 /// What a supervisor needs of a job's processes. Their parent is this process or an agent, which
 /// only reports and obeys. An end raises SIGCHLD here.

@@ -25,6 +25,7 @@ struct Membership {
   std::string entries{};           ///< The job's part of the log so far, from `membership::join`.
   bool owes_a_pledge = false;      ///< To a `landfall keeper`. Likewise from there.
   Clock::time_point join_began{};  ///< On the `os::ElapsedClock`. Likewise.
+  bool resumes_a_commit = false;   ///< Of a stage that lost all its ranks. Likewise.
 };
 
 /// Blocks until the roster is whole and, in a replacement, until the old process is fenced off.

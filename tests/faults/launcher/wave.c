@@ -183,6 +183,7 @@ typedef struct {
 static void restored(void* context, const landfall_completion* done, const landfall_restored* got) {
   restoring* r = context;
   if (!done->code) {
+    if (got->has_fallen_back) say("fell back");
     r->state = got->state, r->step = got->step, r->count = got->count;
     for (size_t i = 0; i < got->count; i++) {
       landfall_restored_block* b = &got->blocks[i];
