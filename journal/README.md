@@ -154,6 +154,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Standing in front of an OpenMP runtime](openmp-entry-points.md)
 - [Fault scripts whose outcome changed](scripts-that-changed.md)
 - [The checks after the last fixes](last-checks.md)
+- [Attempts to get a wrong answer from 0.6](checks-of-0.6.md)
 - [Checks of urgent channels, shards and peers on first use](checks-of-the-message-path.md)
 - [Hangs that are left in the adapters](hangs-left-in-the-adapters.md)
 - [The leads on checkpoints and the store](leads-of-checkpoints-and-the-store.md)
