@@ -110,9 +110,8 @@ void Copies::measure_room() {
 
 /// Without a limit, the last rank of a job that ends without `finish` would get every part.
 void Copies::measure_room(const Group& group) {
-  const View& view = group.view();
-  const auto ranks_here = std::ranges::count(view.members(), view.host_of(view.channel().rank()),
-                                             [&](Rank rank) { return view.host_of(rank); });
+  const std::vector<Site>& sites = group.sites();
+  const auto ranks_here = std::ranges::count(sites, sites[group.seat()].address, &Site::address);
   const std::uint64_t share = room_of_the_host() / ranks_here;
   std::uint64_t room = share;
   std::map<std::uint64_t, std::uint64_t> held;

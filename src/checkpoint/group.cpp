@@ -88,11 +88,21 @@ void Group::reduce_aside(std::shared_ptr<void> memory, std::span<std::byte> valu
 }
 
 std::vector<Site> Group::gather_sites() {
-  std::vector<Site> sites(view_.members().size());
-  sites[seat_] = {this_kernel(), view_.host_of(rank_at(seat_)),
+  // So narrow, the table of 4,096 members still goes along a tree, and needs no further peers.
+  struct Narrow {
+    std::uint64_t kernel = 0;
+    Rank address = 0;
+    std::uint32_t rack = 0;
+  };
+  std::vector<Narrow> table(view_.members().size());
+  table[seat_] = {this_kernel(), view_.host_of(rank_at(seat_)),
                   detail::site_of(view_.channel()).rack};
-  return reduce(std::move(sites),
-                [](Site lower, Site higher) { return lower.kernel != 0 ? lower : higher; });
+  table = reduce(std::move(table),
+                 [](Narrow lower, Narrow higher) { return lower.kernel != 0 ? lower : higher; });
+  std::vector<Site> sites;
+  sites.reserve(table.size());
+  for (const auto& [kernel, address, rack] : table) sites.push_back({kernel, address, rack});
+  return sites;
 }
 
 std::vector<Rank> Group::unite(std::span<const Rank> ranks) {

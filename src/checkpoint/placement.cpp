@@ -1,12 +1,35 @@
 #include "checkpoint/placement.hpp"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
-#include <map>
 #include <numeric>
 #include <set>
 #include <tuple>
 
 namespace landfall::checkpoint {
+
+namespace {
+
+/// `hosts` names each seat's host by its first seat, and so does the result. In that, hosts are
+/// one if two of their members have the same mark.
+std::vector<Seat> join(std::vector<Seat> hosts, std::span<const Site> sites,
+                       std::uint64_t Site::*mark) {
+  const auto first_of = [&](Seat seat) {
+    while (hosts[seat] != seat) seat = hosts[seat] = hosts[hosts[seat]];
+    return seat;
+  };
+  absl::flat_hash_map<std::uint64_t, Seat> first_marked;
+  for (Seat seat = 0; seat < sites.size(); ++seat) {
+    const Seat one = first_of(first_marked.try_emplace(sites[seat].*mark, seat).first->second);
+    const Seat other = first_of(seat);
+    hosts[std::max(one, other)] = std::min(one, other);
+  }
+  for (Seat seat = 0; seat < sites.size(); ++seat) hosts[seat] = first_of(seat);
+  return hosts;
+}
+
+}  // namespace
 
 Hosts::Hosts(std::span<const Site> sites) : host_(sites.size()), partner_(sites.size()) {
   const auto count = static_cast<Seat>(sites.size());
@@ -14,14 +37,7 @@ Hosts::Hosts(std::span<const Site> sites) : host_(sites.size()), partner_(sites.
   std::iota(order.begin(), order.end(), 0);
   host_ = order;
   for (const auto mark : {&Site::kernel, &Site::address, &Site::rack}) {
-    std::vector<Seat> joined = host_;
-    std::map<std::uint64_t, Seat> first_seat;
-    for (const Seat seat : order) {
-      const Seat first = first_seat.try_emplace(sites[seat].*mark, seat).first->second;
-      const Seat lower = std::min(joined[first], joined[seat]);
-      const Seat higher = std::max(joined[first], joined[seat]);
-      if (lower != higher) std::ranges::replace(joined, higher, lower);
-    }
+    std::vector<Seat> joined = join(host_, sites, mark);
     std::vector<Seat> sizes(count);
     for (const Seat host : joined) ++sizes[host];
     const Seat largest = count > 0 ? std::ranges::max(sizes) : 0;

@@ -90,31 +90,45 @@ replay::Part read_prepared(const ReplayArguments& arguments, Rank rank) {
   return part;
 }
 
-replay::Part load_part(const ReplayArguments& arguments, Rank rank, Rank ranks_on_host) {
-  if (arguments.is_prepared()) {
-    replay::Part part = read_prepared(arguments, rank);
+/// Gives any of the graph's parts. A graph that is not prepared is read once, and kept meanwhile.
+class PartReader {
+ public:
+  PartReader(ReplayArguments arguments, Rank ranks_on_host)
+      : arguments_(std::move(arguments)), ranks_on_host_(ranks_on_host) {
+    if (!arguments_.is_prepared()) preparation_.emplace(arguments_, ranks_on_host);
+  }
+  PartReader(const PartReader&) = delete;
+
+  void simulate() {
+    if (preparation_) preparation_->simulate();
+  }
+
+  [[nodiscard]] replay::Part part(Rank rank) const {
+    if (preparation_) return preparation_->part(rank);
+    replay::Part part = read_prepared(arguments_, rank);
     // The parts in the outbox were made for the star already.
-    if (arguments.on_star && arguments.path != arguments.outbox) {
+    if (arguments_.on_star && arguments_.path != arguments_.outbox)
       part.totals.allow_for_burst(launch::Star::burst_bytes);
-    }
-    part.totals.set_cores(arguments.cores_among(ranks_on_host));
+    part.totals.set_cores(arguments_.cores_among(ranks_on_host_));
     return part;
   }
-  Preparation preparation(arguments, ranks_on_host);
-  if (rank == 0) preparation.simulate();
-  return preparation.part(rank);
-}
+
+ private:
+  ReplayArguments arguments_;
+  Rank ranks_on_host_;
+  std::optional<Preparation> preparation_;
+};
 
 bool may_grow(const Options& job) { return bootstrap::count_founders(job.size) < job.size; }
 
 /// In a job that may grow, the higher ranks may have none, and then only help with the others.
 replay::Part load_own_part(const ReplayArguments& arguments, const Options& job,
                            Rank ranks_on_host) {
-  if (!may_grow(job) || job.rank == 0) return load_part(arguments, job.rank, ranks_on_host);
-  ReplayArguments quick = arguments;
-  quick.simulate = false;
-  const replay::Part first = load_part(quick, 0, ranks_on_host);
-  if (job.rank < first.totals.machine.ranks) return load_part(arguments, job.rank, ranks_on_host);
+  PartReader reader(arguments, ranks_on_host);
+  if (job.rank == 0) reader.simulate();
+  if (!may_grow(job) || job.rank == 0) return reader.part(job.rank);
+  const replay::Part first = reader.part(0);
+  if (job.rank < first.totals.machine.ranks) return reader.part(job.rank);
   return {.totals = first.totals, .rank = job.rank, .knows_relays = first.knows_relays};
 }
 
@@ -188,15 +202,18 @@ std::jthread exit_soon(const std::string& cause) {
   });
 }
 
-replay::ResumeOptions resume_options(ReplayArguments arguments, const Options& job,
+replay::ResumeOptions resume_options(const ReplayArguments& arguments, const Options& job,
                                      Rank ranks_on_host) {
-  arguments.simulate = false;
+  const auto open_parts = [=] {
+    return std::bind_front(&PartReader::part,
+                           std::make_shared<const PartReader>(arguments, ranks_on_host));
+  };
   replay::ResumeOptions options{
       .folder = arguments.checkpoint_dir,
       .folder_interval = std::chrono::ceil<std::chrono::milliseconds>(
           std::chrono::duration<double>(arguments.folder_seconds.value_or(0))),
       .time_for_keeper = job.join_timeout,
-      .load_part = [=](Rank part) { return load_part(arguments, part, ranks_on_host); },
+      .open_parts = open_parts,
       .on_news = [](const std::string& line) { std::cerr << "replay: " + line + '\n'; }};
   if (const auto seconds = arguments.checkpoint_seconds)
     options.interval = *seconds > 0 ? std::chrono::duration<double>(*seconds) : replay::never;

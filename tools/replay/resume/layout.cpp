@@ -23,7 +23,7 @@ struct Load {
 
 /// Pours the work over the lightest ranks, until they are level.
 Hands pour(std::uint64_t work_us, std::vector<Load>& loads) {
-  std::ranges::sort(loads);
+  std::ranges::partial_sort(loads, loads.begin() + std::min<long>(std::ssize(loads), most_hands));
   std::size_t count = 1;
   std::uint64_t sum = work_us + loads.front().work_us;
   for (; count < std::min(loads.size(), most_hands) && loads[count].work_us < sum / count; ++count)

@@ -110,6 +110,7 @@ class Resumer {
     Layout layout(deal(), [this](Rank part) -> const Part& { return part_named(part); });
     images.emplace(layout, messenger.rank());
     std::optional<Resumption> restored = restore(layout);
+    read_part_ = {};
     if (!restored) return;
     Resumption resumption = std::move(*restored);
     const std::chrono::duration<double> reading = Clock::now() - began;
@@ -215,7 +216,8 @@ class Resumer {
 
   const Part& part_named(Rank name) {
     if (const auto known = parts_.find(name); known != parts_.end()) return known->second;
-    Part part = resume_.load_part(name);
+    if (!read_part_) read_part_ = resume_.open_parts();
+    Part part = read_part_(name);
     if (subject_of(part.totals) != subject_of(own_.totals) ||
         part.knows_relays != own_.knows_relays ||
         part.totals.machine.link_bits_per_second != own_.totals.machine.link_bits_per_second) {
@@ -251,6 +253,7 @@ class Resumer {
   const ResumeOptions& resume_;
   std::map<PartId, Part> parts_;
   const Part& own_;
+  std::function<Part(Rank)> read_part_;  ///< It may hold the whole graph.
   Checkpoints checkpoints_;
   std::vector<std::uint64_t> work_us_;  ///< Of each part, or 0.
   History history_;

@@ -20,8 +20,8 @@ struct ResumeOptions {
   std::chrono::milliseconds folder_interval{};
   /// How long a run that has begun waits for a keeper that is being restarted.
   std::chrono::milliseconds time_for_keeper{};
-  /// Gives a part that this rank takes over.
-  std::function<Part(Rank)> load_part{};
+  /// Its result gives the parts that this rank takes over. That is kept for one recovery at most.
+  std::function<std::function<Part(Rank)>()> open_parts{};
   /// Called on one rank with a line about each checkpoint and each recovery.
   std::function<void(const std::string&)> on_news{};
 };
