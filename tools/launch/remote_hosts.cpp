@@ -161,7 +161,9 @@ void RemoteRanks::free_berth(State& state, bool is_host_lost) {
   const Berth& berth = state.berth;
   const std::string& host = berth.slot.host;
   if (is_draining(host)) return spares_.put(berth);
-  if (presence(berth.place) != Presence::heard) {
+  // After a quick reboot, the agent that is heard is the next one.
+  const bool has_lost_its_agent = state.ending && state.ending->cause == Ending::Cause::host_lost;
+  if (has_lost_its_agent || presence(berth.place) != Presence::heard) {
     spares_.note_loss(host, Calendar::now());
   } else if (is_host_lost) {
     spares_.set_aside(host);
