@@ -44,6 +44,7 @@ class UnderAgents(Campaign):
         self.hosts, self.ranks = list(range(LISTED_HOSTS)), self.founders
         super().launch()
         # Commands use this copy, however old it gets.
+        need(until((self.site.disk(0) / "job/remote-launch").exists, 30), "there is no job folder")
         shutil.rmtree("job", ignore_errors=True)
         subprocess.check_call(["cp", "-a", self.site.disk(0) / "job", "job"])
 
@@ -57,6 +58,8 @@ class UnderAgents(Campaign):
         result = attempt(f"landfall drain job {names} --within {DRAIN_SECONDS}", PATIENCE)
         said = result.stdout.strip()[-300:]
         self.record.write("drained", hosts=hosts, status=result.returncode, began=began, said=said)
+        if result.returncode != 0:
+            self.stall("the drain")
         self.site.switch_off(hosts)
 
     def drain(self, count: int = 1) -> None:

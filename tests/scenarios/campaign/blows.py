@@ -111,8 +111,13 @@ class Campaign(ABC):
         self.site.switch_off(hosts)
         return began
 
-    def revive(self, host: int) -> None:
-        """A host whose rank was left out is used again once it has a new agent."""
+    def revive(self, host: int, old_ranks: list[int]) -> None:
+        """The old processes must end by themselves. A host that then has no rank is rebooted."""
+        if not until(
+            lambda: set(old_ranks).isdisjoint(self.site.processes(host, MEMBER)), PATIENCE
+        ):
+            self.stall("the end of the processes that were left out")
+        sleep(2)
         if not self.site.processes(host, MEMBER) or self.site.started[host].poll() is not None:
             self.harm("loss", [host], is_idle=True)
             self.site.switch_off([host])
@@ -135,8 +140,7 @@ class Campaign(ABC):
         send(ranks, number)
         self.await_work(began)
         send(ranks, signal.SIGCONT)
-        sleep(1)
-        self.revive(host)
+        self.revive(host, ranks)
 
     def hang(self) -> None:
         self.crash(signal.SIGSTOP)
@@ -157,32 +161,33 @@ class Campaign(ABC):
         self.await_work(self.lose(second))
         self.bring_back(first + second)
 
-    def reboot(self) -> None:
+    def reboot(self, most_seconds: float = 9) -> None:
         """The host is back before the job has got over its loss."""
         hosts = self.victims()
         began = self.lose(hosts)
-        sleep(self.dice.uniform(0, 9))
+        sleep(self.dice.uniform(0, most_seconds))
         self.bring_back(hosts)
         self.await_work(began)
+
+    def quick_reboot(self) -> None:
+        self.reboot(0)
 
     def freeze(self) -> None:
         """It wakes in a job that has gone on without it."""
         hosts = self.victims()
-        began = self.harm("freeze", hosts)
+        ranks, began = self.site.processes(hosts[0], MEMBER), self.harm("freeze", hosts)
         self.site.signal(hosts, signal.SIGSTOP)
         self.await_work(began)
         self.site.signal(hosts, signal.SIGCONT)
-        sleep(3)
-        self.revive(hosts[0])
+        self.revive(hosts[0], ranks)
 
     def cut(self) -> None:
         hosts = self.victims()
-        began = self.harm("cut", hosts)
+        ranks, began = self.site.processes(hosts[0], MEMBER), self.harm("cut", hosts)
         self.site.unplug(hosts)
         self.await_work(began)
         self.site.plug_in(hosts)
-        sleep(3)
-        self.revive(hosts[0])
+        self.revive(hosts[0], ranks)
 
     def hiccup(self) -> None:
         hosts, seconds = self.victims(self.dice.choice([1, 2])), self.dice.uniform(1, 4.5)

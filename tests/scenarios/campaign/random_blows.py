@@ -36,3 +36,12 @@ def random_blows(job: type[Campaign], seed: int = 1, blows: str = "", levels: st
         f"{len({save.step for save in record.ok('save')})} saves, resumed in {slowest:.1f} s; "
         f"{','.join(names)}; {campaign.summary}"
     )
+
+
+@scenario()
+def a_host_is_used_again_after_a_quick_reboot() -> str:
+    """Without --restart, its new agent comes before the job has given up the old one."""
+    campaign = UnderAgents(seed=7, levels="memory")
+    for breach in check(play(campaign, ["quick_reboot"])):
+        expect(False, breach)
+    return f"the job has {campaign.ranks} ranks again"

@@ -14,7 +14,7 @@ def record_a_run(plan: Plan) -> RecordedJob:
 
 
 @scenario(limit=230)
-@scenario("with_lanes", limit=230, has_lanes=True)
+@scenario("with_lanes", limit=230, seed=1, has_lanes=True)
 def random_load(
     seed: int = 7,
     seconds: float = 30,
