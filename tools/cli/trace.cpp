@@ -94,7 +94,7 @@ void take_trace(const Request& request) {
   file.close();
   if (!file)
     throw std::system_error(errno, std::generic_category(), "cannot write " + request.output);
-  fmt::print("Wrote {} sends and receives to {}. Open it in Perfetto.\n", count, request.output);
+  fmt::print("Wrote {} transfers and tasks to {}. Open it in Perfetto.\n", count, request.output);
   if (!missing.empty()) fmt::print("No trace came from {}.\n", bootstrap::name_ranks(missing));
   if (!overflowed.empty()) {
     fmt::print("Only the last {} were kept on {}.\n", wire::traced_transfers,
