@@ -84,6 +84,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Saving only what has changed](saving-what-has-changed.md)
 - [Checkpoints in memory and in a folder together](memory-and-a-folder.md)
 - [Hosts that leave and come at a checkpoint](a-pool-that-changes.md)
+- [Telling a slow host from a busy one](slow-hosts.md)
 - [One run saves in a folder](one-run-in-a-folder.md)
 - [Thousands of ranks on one host](thousands-of-ranks.md)
 - [A cheap rank: state on first use](a-cheap-rank.md)

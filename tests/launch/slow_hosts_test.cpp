@@ -42,10 +42,9 @@ class SlowHost : public testing::Test {
       for (const SlowHosts::Finding& finding : judge.review(reports, now)) {
         if (!finding.earlier_host.empty()) acquitted.push_back(finding.earlier_host);
         if (!finding.earlier_host.empty() || !judge.may_move_from(finding.host)) continue;
-        const Rank rank = std::ranges::find(hosts, finding.host) - hosts.begin();
-        judge.note_move(finding.host, {rank}, now);
+        judge.note_move(finding.host, finding.ranks, now);
         left.push_back(finding.host);
-        hosts[rank] += "'";
+        hosts[finding.ranks.at(0)] += "'";
       }
     }
     return left;

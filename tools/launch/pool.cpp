@@ -50,8 +50,8 @@ std::vector<Rank> Pool::look(LaunchLog& log, const Roll& roll) {
   take_requests(scene);
   judge_drains(scene);
   if (!recovery_.is_on()) return {};
-  review_work(scene);
   find_leavers(scene);
+  if (review_work(scene)) find_leavers(scene);
   if (cause_to_close(scene) != nullptr && fall_back_on_slow_hosts(log, roll)) find_leavers(scene);
   tend_hosts(scene);
   judge_additions(scene);

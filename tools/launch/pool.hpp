@@ -116,8 +116,9 @@ class Pool {
   void judge_additions(const Scene& scene);
 
   // Slow hosts, in pool_slow_hosts.cpp.
-  void review_work(const Scene& scene);
-  void move_from(const SlowHosts::Finding& finding, const Scene& scene);
+  /// Returns whether it may have begun a drain.
+  bool review_work(const Scene& scene);
+  void act_on(const std::vector<SlowHosts::Finding>& findings, const Scene& scene);
   bool has_settled_move(const Drain& drain, const Scene& scene);
 
   // Hosts and ranks, in pool.cpp.

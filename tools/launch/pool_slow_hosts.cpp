@@ -15,55 +15,61 @@ using namespace std::chrono_literals;
 /// After that it is tried anew, for a program that saves more seldom.
 constexpr auto time_to_move = 3min;
 constexpr auto pause_of_a_slow_host = 1h;
+constexpr std::size_t most_hosts_named = 8;
 
 }  // namespace
 
-void Pool::review_work(const Scene& scene) {
-  if (Clock::now() < next_review_) return;
+bool Pool::review_work(const Scene& scene) {
+  if (Clock::now() < next_review_) return false;
   next_review_ = Clock::now() + bootstrap::WorkFile::period(ranks_.agents().setup().slow_after());
   const std::map<Rank, wire::Work> work = ranks_.take_work();
-  if (work.empty() || scene.job() == nullptr || state_.is_closing) return;
+  if (work.empty() || scene.job() == nullptr || state_.is_closing) return false;
   std::vector<SlowHosts::Report> reports;
   for (const Rank rank : scene.roll.live) {
     const auto found = work.find(rank);
     reports.push_back(
         {rank, ranks_.host_of(rank), found != work.end() ? found->second : wire::Work{}});
   }
-  for (const SlowHosts::Finding& finding : state_.slow_hosts.review(reports, scene.now)) {
-    if (finding.earlier_host.empty()) {
-      move_from(finding, scene);
-      continue;
-    }
-    ranks_.say(fmt::format(
-        "the tasks are slow on {} as they were on {}, so the cause is likely to be theirs",
-        finding.host, finding.earlier_host));
-    ranks_.spares().bring_back_if_slow(finding.earlier_host);
-  }
+  const std::vector<SlowHosts::Finding> findings = state_.slow_hosts.review(reports, scene.now);
+  if (!findings.empty()) act_on(findings, scene);
+  return !findings.empty();
 }
 
-void Pool::move_from(const SlowHosts::Finding& finding, const Scene& scene) {
-  const std::string& host = finding.host;
-  if (ranks_.is_draining(host)) return;
-  const std::vector<Rank> ranks = ranks_on({host}, scene);
-  std::int64_t room = std::ranges::count_if(ranks_.spares().ready(), [&](const Berth& berth) {
-    return berth.slot.host != host && ranks_.is_fit(berth);
-  });
-  for (const auto& [id, drain] : state_.drains) {
-    for (const Rank rank : ranks_on(drain.hosts, scene))
-      room -= state_.successions.contains(rank) ? 0 : 1;
+void Pool::act_on(const std::vector<SlowHosts::Finding>& findings, const Scene& scene) {
+  Spares& spares = ranks_.spares();
+  std::map<std::string, std::int64_t> room_on;
+  std::int64_t room = 0;
+  for (const Berth& berth : spares.ready()) {
+    if (!ranks_.is_fit(berth)) continue;
+    ++room_on[berth.slot.host];
+    ++room;
   }
-  const char* obstacle = nullptr;
-  if (!state_.slow_hosts.may_move_from(host)) obstacle = "earlier moves have yet to help";
-  if (room < std::ssize(ranks)) obstacle = "no spare has room for its ranks";
-  if (obstacle != nullptr && !finding.is_new) return;
-  ranks_.say(fmt::format("{} is slow: its tasks take {:.1f} times as long as on a typical host{}{}",
-                         host, finding.slowdown, obstacle != nullptr ? ", but " : "; draining it",
-                         obstacle != nullptr ? obstacle : ""));
-  if (obstacle != nullptr) return;
-  const auto id = bootstrap::random_value<std::uint64_t>();
-  drain(id, {host}, scene.now + time_to_move);
-  state_.drains[id].is_for_slowness = true;
-  state_.slow_hosts.note_move(host, ranks, scene.now);
+  for (const auto& [rank, drain] : scene.leavers) room -= state_.successions.contains(rank) ? 0 : 1;
+  std::size_t kept = 0;
+  for (const auto& [host, ranks, slowdown, is_new, earlier_host] : findings) {
+    if (ranks_.is_draining(host)) continue;
+    const std::string news = fmt::format(
+        "{} is slow: its tasks take {:.1f} times as long as on a typical host", host, slowdown);
+    const bool has_room = room - room_on[host] >= std::ssize(ranks);
+    if (!earlier_host.empty()) {
+      ranks_.say(fmt::format(
+          "the tasks are slow on {} as they were on {}, so the cause is likely to be theirs", host,
+          earlier_host));
+      spares.bring_back_if_slow(earlier_host);
+    } else if (has_room && state_.slow_hosts.may_move_from(host)) {
+      ranks_.say(news + "; draining it");
+      room -= std::ssize(ranks) + room_on[host];
+      const auto id = bootstrap::random_value<std::uint64_t>();
+      drain(id, {host}, scene.now + time_to_move);
+      state_.drains[id].is_for_slowness = true;
+      state_.slow_hosts.note_move(host, ranks, scene.now);
+    } else if (is_new && ++kept <= most_hosts_named) {
+      ranks_.say(news + (has_room ? ", but earlier moves have yet to help"
+                                  : ", but no spare has room for its ranks"));
+    }
+  }
+  if (kept > most_hosts_named)
+    ranks_.say(fmt::format("the job stays on {} more slow hosts", kept - most_hosts_named));
 }
 
 /// Its agent stays, so that the host can be a last resort.

@@ -91,7 +91,7 @@ std::vector<SlowHosts::Finding> SlowHosts::review(std::span<const Report> report
     // Hosts with longer tasks may have slowed down as much, and have yet to say so.
     if (!weigh(evidence, typical) || typical_at <= evidence.suspected_at) continue;
     const double slowdown = evidence.work.hosts_pace() / typical;
-    findings.push_back({host, slowdown, !std::exchange(evidence.is_known, true),
+    findings.push_back({host, evidence.ranks, slowdown, !std::exchange(evidence.is_known, true),
                         blame_ranks(host, slowdown, now)});
     if (!findings.back().earlier_host.empty()) evidence.slow_for = {};
   }

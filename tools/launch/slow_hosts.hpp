@@ -21,6 +21,7 @@ class SlowHosts {
 
   struct Finding {
     std::string host{};
+    std::vector<Rank> ranks{};
     double slowdown = 0;
     bool is_new = false;
     /// If set, its ranks were as slow on that host. So neither is to blame.
