@@ -156,6 +156,7 @@ void Pool::add(const PoolRequest& request, const std::vector<HostSlot>& slots, c
   }
   Spares& spares = ranks_.spares();
   std::size_t count = scene.roll.live.size() + count_comers();
+  const std::size_t lacking = state_.wanted - std::min<std::size_t>(state_.wanted, count);
   for (const std::string& host : hosts) {
     if (ranks_.places_of(host).empty()) ranks_.add_host(host, slots);
     const auto is_there = [&](const Berth& berth) { return berth.slot.host == host; };
@@ -166,9 +167,12 @@ void Pool::add(const PoolRequest& request, const std::vector<HostSlot>& slots, c
     absence->second.is_whole = true;
     absence->second.until = absence->second.next_try = {};
   }
-  // Earlier additions may still be on their way.
+  // Earlier additions may still be on their way. And the ranks that the job has lost stay wanted,
+  // as far as hosts may yet return for them.
+  std::size_t away = 0;
   for (const auto& [host, absence] : spares.absences())
-    count += absence.until == Calendar::time_point{} ? absence.berths.size() : 0;
+    (absence.until == Calendar::time_point{} ? count : away) += absence.berths.size();
+  count += std::min(lacking, away);
   state_.wanted = std::max<Rank>(state_.wanted, std::min<std::size_t>(count, ranks_.size()));
   if (is_enlisting)
     return settle(request.id, {Outcome::done, "", ranks_.places_of(hosts.at(0)).at(0)});
