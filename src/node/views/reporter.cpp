@@ -44,6 +44,13 @@ Error refusal_of(const wire::Commit& commit, Follower::Fate fate) {
                       commit.view, commit.number)};
 }
 
+/// For a view whose end this rank has from the keeper.
+const char* why_the_view_is_over(const membership::Job& job) {
+  if (job.is_view_spent()) return "the job changes as planned";
+  if (!job.is_view_whole()) return "a member has been retired or replaced";
+  return "another member has ended it, or a new process has joined";
+}
+
 }  // namespace
 
 ViewAgent::Reporter::Reporter(ViewAgent& agent)
@@ -262,8 +269,7 @@ void ViewAgent::Reporter::follow_log() {
     changes_ = job.changes();
     core_.command([places = places_](Engine& engine) { engine.views().follow_log(*places); });
   }
-  const char* const why =
-      job.is_view_spent() ? "the job changes as planned" : "the keeper has heard of its end";
+  const char* const why = why_the_view_is_over(job);
   core_.command(
       [ended = follower_.ended_view(), round = follower_.word().round, why](Engine& engine) {
         engine.views().end_up_to(ended, why);
