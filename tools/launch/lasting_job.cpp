@@ -114,7 +114,7 @@ int serve_as_supervisor() {
   const auto log =
       start_keeper({.secret_file = scratch.path() + "/secret", .job_id = setup.id_of_ranks()},
                    {.port = setup.keeper_port,
-                    .replacement_time = recovery.replacement_time(),
+                    .replacement_time = recovery.replacement_time(is_successor),
                     .is_launchers = true,
                     .min_ranks = recovery.min_ranks,
                     .may_finish = std::bind_front(&RemoteRanks::may_finish, &ranks),

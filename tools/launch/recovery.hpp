@@ -27,9 +27,11 @@ struct Recovery {
     if (max_ranks != 0 && max_ranks < size)
       throw std::invalid_argument("--max-ranks is less than the job begins with");
   }
-  /// For how long a view waits for a process that the launcher has started.
-  [[nodiscard]] std::chrono::seconds replacement_time() const {
-    return std::chrono::seconds(replaces() ? 10 : 0);
+  /// For how long a view waits for a process that the launcher has started. Work must resume
+  /// within 20 s of the loss of the keeper's host, and a takeover has used up to half of that.
+  [[nodiscard]] std::chrono::seconds replacement_time(bool has_taken_over = false) const {
+    if (!replaces()) return {};
+    return std::chrono::seconds(has_taken_over ? 7 : 10);
   }
 
   static auto fields(auto& m) {
