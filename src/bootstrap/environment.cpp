@@ -378,12 +378,20 @@ Options read_environment(Options options, Place place) {
         "the variables on");
   }
   read_name(options);
+  // Unset, the build id names the program, so the check is always on. Only a job of several
+  // programs needs it: see journal/bugs/two-programs-became-one-job.md.
   read({"LANDFALL_PROGRAM"}, options.program);
   read({"LANDFALL_RESTARTED"}, options.restarted);
   read({"LANDFALL_RECOVERS"}, options.recovers);
   read({"LANDFALL_INTERFACE"}, options.interface);
   read({"LANDFALL_CONGESTION_CONTROL"}, options.congestion_control);
+  // A mark lets urgent packets pass others in a switch's queue. It is off since each site chooses
+  // its values, and may drop the rest. Set it to the one that the site honours. Its gain has not
+  // been measured: journal/urgent.md has only that of a host's own queue.
   read({"LANDFALL_URGENT_DSCP"}, options.urgent_dscp);
+  // With racks named, a multicast crosses a scarce uplink once and not up to four times. A process
+  // cannot find out its rack, so name them wherever uplinks are scarce, or racks fail as a whole.
+  // See journal/waits-of-sums-and-gets.md.
   read({"LANDFALL_RACK"}, options.rack);
   options.join_timeout = join_timeout_from_environment();
   options.peer_timeout = peer_timeout_from_environment();

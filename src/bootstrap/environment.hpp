@@ -25,9 +25,9 @@ inline constexpr const char* pid_variable = "LANDFALL_PID";
 inline constexpr const char* meeting_variable = "LANDFALL_RANKS_MEET_AT";
 /// From `run --hosts`: the addresses at which it calls rank 0's host, with commas between them.
 inline constexpr const char* called_at_variable = "LANDFALL_CALLED_AT";
-/// Set for a restart that comes ahead of a plan, and so must wait until its rank is open.
+/// From a supervisor: this restart comes ahead of a plan, and must wait until its rank is open.
 inline constexpr const char* successor_variable = "LANDFALL_SUCCESSOR";
-/// Only so many ranks found the job. The higher ones begin as vacancies.
+/// From `run --max-ranks`: only so many ranks found the job. The higher ones begin as vacancies.
 inline constexpr const char* founders_variable = "LANDFALL_FOUNDERS";
 
 /// Whether a launcher other than srun, such as mpirun, has started this rank.

@@ -14,7 +14,8 @@
 namespace landfall::launch {
 namespace {
 
-/// Names the job folder, whose file `setup_name` tells the agents all but their command.
+/// From `landfall supervise` to its agents, and not for users. It names the job folder, whose file
+/// `setup_name` tells them all but their command.
 constexpr const char* folder_variable = "LANDFALL_SUPERVISED_AT";
 constexpr const char* setup_name = "agents";
 
