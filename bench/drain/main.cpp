@@ -1,5 +1,6 @@
-// For how long a drain stalls a job. bench/drain/run starts it, and gives the notice.
+// For how long a drain or a kill stalls a job. bench/drain/run starts it, and gives the notice.
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <thread>
 
 #include "landfall/block_on.hpp"
@@ -13,7 +14,8 @@ constexpr std::uint64_t last_step = 3;
 
 class Job {
  public:
-  Job(const Settings& settings, double share) : settings_(settings), share_(share) {}
+  Job(const Settings& settings, double share, bool kills)
+      : settings_(settings), share_(share), kills_(kills) {}
 
   void run() {
     run_in_views(member_.node, [this](const View& view) {
@@ -21,7 +23,8 @@ class Job {
       const Restored restored = block_on<Restored>(
           [&](auto then) { checkpoints_.restore(view, {member_.node.rank()}, std::move(then)); });
       if (!restored.ok()) throw Exception(restored.error.code, restored.error.message);
-      if (restored.state == Restored::State::fresh) return work_until_notice(view);
+      if (restored.state == Restored::State::fresh)
+        return kills_ ? work_until_killed(view) : work_until_notice(view);
       if (member_.node.rank() == 0) {
         const double stall = seconds_since(noticed_at_);
         fmt::print(
@@ -36,8 +39,8 @@ class Job {
   }
 
  private:
-  void work_until_notice(const View& view) {
-    for (std::uint64_t step = 1; step < last_step; ++step) {
+  void work(const View& view, std::uint64_t steps) {
+    for (std::uint64_t step = 1; step <= steps; ++step) {
       state_.change(step == 1 ? 1 : share_);
       block_on_success([&](auto done) { view.collectives().barrier(std::move(done)); });
       const Clock::time_point began = Clock::now();
@@ -45,6 +48,21 @@ class Job {
           [&](auto done) { checkpoints_.save(step, state_.blocks(), std::move(done)); });
       usual_save_ = seconds_since(began);
     }
+  }
+
+  void work_until_killed(const View& view) {
+    work(view, last_step);
+    block_on_success([&](auto done) { view.collectives().barrier(std::move(done)); });
+    noticed_at_ = Clock::now();
+    if (member_.node.rank() == 1) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));  // The others leave the barrier.
+      std::raise(SIGKILL);
+    }
+    block_on_success([&](auto done) { view.on_end(std::move(done)); });
+  }
+
+  void work_until_notice(const View& view) {
+    work(view, last_step - 1);
     state_.change(share_);
     if (member_.node.rank() == 0) std::puts("waiting for a notice");
     std::fflush(stdout);
@@ -71,6 +89,7 @@ class Job {
 
   const Settings& settings_;
   double share_;
+  bool kills_;
   Member member_{1};
   Checkpoints checkpoints_{member_.node};
   State state_{settings_, member_.node.rank()};
@@ -85,12 +104,14 @@ class Job {
 int main(int argc, char** argv) try {
   landfall::programs::Settings settings;
   double share = 1;
+  bool kills = false;
   CLI::App app("Prints the seconds from a notice until every rank has its state again.");
   app.add_option("--mib", settings.mib, "The state of each rank")->check(CLI::PositiveNumber);
   app.add_option("--changed", share, "Its share that changes between saves")
       ->check(CLI::Range(0.0, 1.0));
+  app.add_flag("--kill", kills, "A rank is killed right after a save, and there is no notice");
   CLI11_PARSE(app, argc, argv);
-  landfall::programs::Job(settings, share).run();
+  landfall::programs::Job(settings, share, kills).run();
 } catch (const std::exception& failure) {
   landfall::programs::fail(failure.what());
 }
