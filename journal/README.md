@@ -85,6 +85,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Checkpoints in memory and in a folder together](memory-and-a-folder.md)
 - [Hosts that leave and come at a checkpoint](a-pool-that-changes.md)
 - [Telling a slow host from a busy one](slow-hosts.md)
+- [What a change of the pool costs a large job](changes-of-a-large-job.md)
 - [One run saves in a folder](one-run-in-a-folder.md)
 - [Thousands of ranks on one host](thousands-of-ranks.md)
 - [A cheap rank: state on first use](a-cheap-rank.md)
