@@ -1,6 +1,6 @@
 # A host whose rank was left out was never used again
 
-**Found** by [a model-made check of the promises](../promises-checked-on-0.6.md), in 5 of its first 45 campaigns.
+**Found** by [a model-made check of the promises](../promises-checked-on-0.6.md), in 5 of its first 43 campaigns.
 
 **Symptom.** Under `--min-ranks` without `--restart`, a rank crashed and was left out. Its host then rebooted and got a new
 agent, which the manual says brings it back. The job stayed one rank short for good.

@@ -14,6 +14,7 @@ namespace {
 struct Cancel {
   const Record* call;
   const Record* target;
+  bool had_no_rival = false;
 };
 
 using Times = std::map<const Record*, i64>;
@@ -42,32 +43,38 @@ void note_taken_along(const Run& run, const Incarnation& process,
       ended.push_back(receive.record);
     }
   }
-  for (const auto [call, target] : cancels) {
+  std::vector<bool> is_noted(ended.size());  // Searching the map for each pair would take minutes.
+  for (const auto [call, target, had_no_rival] : cancels) {
     auto later = std::ranges::lower_bound(ended, target);
     if (later == ended.end() || *later != target) continue;
     if (target->completed() && target->queued_at < call->called_at) continue;
     for (u64 sources = target->ranks; later != ended.end() && *later < call; ++later) {
       if (((*later)->ranks & sources) == 0) continue;
       sources |= (*later)->ranks;
+      if (is_noted[later - ended.begin()]) continue;
+      is_noted[later - ended.begin()] = true;
       taken_along.emplace(*later, call->called_at);
     }
   }
 }
 
-/// It surely won if its target was cancelled, and no other cancel had reached that by then.
-/// A cancel from another queue counts only if it came too early to take `later` along as well.
-bool surely_won(const Cancel& cancel, const std::vector<Cancel>& cancels, const Times& taken_along,
-                const Record& later) {
+/// Whether its target was cancelled, and no other cancel had reached that by then.
+bool had_no_rival(const Cancel& cancel, const std::vector<Cancel>& cancels) {
   const Record& target = *cancel.target;
   if (!target.ended_with(ErrorCode::cancelled)) return false;
-  const auto taken = taken_along.find(&target);
-  if (taken != taken_along.end() && taken->second < later.called_at) return false;
   const auto is_rival = [&](const Cancel& other) { return reaches(other, target); };
   const auto came_in_time = [&](const Cancel& other) {
     return is_rival(other) && other.call->called_at < target.queued_at;
   };
   return std::ranges::find_if(cancels, is_rival)->call == cancel.call &&
          std::ranges::count_if(cancels, came_in_time) == 1;
+}
+
+/// A cancel from another queue counts only if it came too early to take `later` along as well.
+bool surely_won(const Cancel& cancel, const Times& taken_along, const Record& later) {
+  if (!cancel.had_no_rival) return false;
+  const auto taken = taken_along.find(cancel.target);
+  return taken == taken_along.end() || taken->second >= later.called_at;
 }
 
 /// Adds the earliest moment at which each cancelled request can have been cancelled.
@@ -78,7 +85,10 @@ void check_cancels(const Run& run, const Incarnation& process, Times& cancelled_
     by_tag[{record.channel, record.tag}].push_back({&record, &process.records[record.refers_to]});
   }
   Times taken_along;
-  for (const auto& [tag, cancels] : by_tag) note_taken_along(run, process, cancels, taken_along);
+  for (auto& [tag, cancels] : by_tag) {
+    note_taken_along(run, process, cancels, taken_along);
+    for (Cancel& cancel : cancels) cancel.had_no_rival = had_no_rival(cancel, cancels);
+  }
 
   for (const Record& record : process.records) {
     if (!record.is_transfer() && !record.is_handler()) continue;
@@ -88,7 +98,7 @@ void check_cancels(const Run& run, const Incarnation& process, Times& cancelled_
       if (!reaches(cancel, record)) continue;
       if (!cancel.target->succeeded()) earliest = std::min(earliest, cancel.call->called_at);
       if (cancel.target < &record && record.completed() &&
-          surely_won(cancel, cancels, taken_along, record)) {
+          surely_won(cancel, taken_along, record)) {
         rule("a cancel that wins takes the later ones", record.failed(),
              {{&process, cancel.target}, {&process, &record}, {&process, cancel.call}});
       }
@@ -104,6 +114,8 @@ struct Matching {
   const Run& run;
   const Pairs& pairs;
   Times cancelled_at{};
+  /// For each receive, the latest `unmatched_until` of it and of the earlier ones on its tag.
+  Times any_unmatched_until{};
 
   [[nodiscard]] bool is_paired(Request arrival) const { return pairs.contains(arrival.record); }
 
@@ -157,7 +169,12 @@ struct Matching {
     };
     const u32 rank = arrival.owner->rank;
     Request passed_over;
-    for (const Request receive : run.receives.of({rank, arrival->channel, arrival->tag})) {
+    const auto receives = run.receives.of({rank, arrival->channel, arrival->tag});
+    const auto first_open = std::ranges::partition_point(receives, [&](Request receive) {
+      return any_unmatched_until.at(receive.record) <= taken_at;
+    });
+    for (const Request receive : std::span(first_open, receives.end())) {
+      if (receive.owner == arrival.owner && receive->called_at > send->called_at) break;
       if (receive->names(arrival->peer) && receive.done_at() > taken_at && was_waiting(receive)) {
         passed_over = receive;
       }
@@ -180,7 +197,13 @@ void check_matching(const Run& run, const Pairs& pairs) {
   for (const auto& [id, process] : run.incarnations) {
     check_cancels(run, process, matching.cancelled_at);
   }
-  for (const auto& [tag, receives] : run.receives) matching.check_oldest_first(receives);
+  for (const auto& [tag, receives] : run.receives) {
+    matching.check_oldest_first(receives);
+    for (i64 until = 0; const Request receive : receives) {
+      until = std::max(until, matching.unmatched_until(receive));
+      matching.any_unmatched_until[receive.record] = until;
+    }
+  }
   for (const auto& [stream, arrivals] : run.arrivals) {
     for (const Request arrival : arrivals) {
       if (arrival->kind != Kind::receive && matching.is_paired(arrival)) {

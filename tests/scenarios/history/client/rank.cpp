@@ -1,6 +1,8 @@
 #include "history/client/rank.hpp"
 
 #include <array>
+#include <deque>
+#include <mutex>
 #include <string>
 #include <utility>
 
@@ -29,9 +31,48 @@ class DatedJob final : public Job {
   i64 queued_at_;
 };
 
+/// An urgent receive may have two jobs, of which the first to start runs its callback. So that the
+/// callback gets the place of the first to enter, these jobs start in the order of their places.
+class Turnstile {
+ public:
+  static void push(Batch batch) {
+    Batch tickets;
+    const std::scoped_lock lock(line_mutex_);
+    while (Job* const job = batch.pop()) {
+      line_.push_back(new DatedJob(job, ++atomic(header->jobs_pushed), now_ns()));
+      tickets.push(new Ticket);
+    }
+    pool->push(std::move(tickets));
+  }
+
+  /// Once this thread's job has come to its callback.
+  static void let_the_next_start() { turn_ = {}; }
+
+ private:
+  struct Ticket final : Job {
+    void run() noexcept override {
+      turn_ = std::unique_lock(turn_mutex_);
+      std::unique_lock lock(line_mutex_);
+      Job* const job = line_.front();
+      line_.pop_front();
+      lock.unlock();
+      job->run();
+      let_the_next_start();
+      delete this;
+    }
+  };
+
+  static inline std::mutex line_mutex_;
+  static inline std::deque<Job*> line_;
+  static inline std::mutex turn_mutex_;
+  static inline thread_local std::unique_lock<std::mutex> turn_;
+};
+
 class RecordingQueue final : public ReadyQueue {
  public:
-  void push(Batch batch) noexcept override { pass_on(std::move(batch)); }
+  void push(Batch batch) noexcept override {
+    settings.urgent_share > 0 ? Turnstile::push(std::move(batch)) : pass_on(std::move(batch));
+  }
   [[nodiscard]] std::size_t backlog() const noexcept override { return backlog_; }
   [[nodiscard]] unsigned worker_count() const noexcept override { return workers_; }
 
@@ -117,6 +158,7 @@ Record& open_record(Kind kind, u32 channel, u64 tag) {
 }
 
 void complete(Record& record) {
+  Turnstile::let_the_next_start();
   if (posts_in_progress > 0) note(record, ran_inside_post);
   // These two kinds complete inside another job, so they have no time of entry of their own.
   record.queued_at = record.is_handler() || record.is_collective() ? now_ns() : job_queued_at;
