@@ -198,9 +198,12 @@ bool ViewAgent::Reporter::send(const wire::ViewReport& report) {
     if (line_ && answer != Follower::Answer::behind)
       has_news_ = line_->find_a_better_keeper(following_, relays_);
   } catch (const Exception& error) {
+    was_unanswered_ = true;
     note_trouble(error.what());
     return false;
   }
+  // A keeper that has just come back into reach has yet to hear from the others.
+  if (std::exchange(was_unanswered_, false)) is_last_call_ = false;
   if (answer != Follower::Answer::taken) {
     note_trouble(
         "the job's keeper does not have the log that this rank has followed, as after a restart "

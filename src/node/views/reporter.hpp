@@ -64,6 +64,7 @@ class ViewAgent::Reporter {
   std::uint64_t following_ = 0;  ///< Of the keeper that answered last.
   Clock::duration trouble_{};
   bool is_last_call_ = false;
+  bool was_unanswered_ = false;
   std::optional<Clock::time_point> lost_since_;  ///< Every report since has named a lost rank.
   Clock::time_point counted_at_ = Clock::now();
   Clock::time_point answered_at_{};  ///< Or last not answered.
