@@ -66,10 +66,10 @@ def send(processes: list[int], number: int) -> None:
 
 
 class Run:
-    def __init__(self, size: Size, name: str) -> None:
+    def __init__(self, size: Size, name: str, options: str = "") -> None:
         self.size, self.dice = size, random.Random(SEED)
         self.all = range(size.hosts + size.spares)
-        options = f"--spare-hosts {size.spares} --min-ranks {size.hosts // 2} --restart"
+        options += f" --spare-hosts {size.spares} --min-ranks {size.hosts // 2} --restart"
         replay = f"{which('landfall')} replay parts --workers 1 --memory 128MiB --json"
         levels = f"--checkpoint-every 4 --checkpoint-dir {name}-saves --folder-every 30"
         self.began = now()
