@@ -19,7 +19,7 @@ TEST_P(WholeJobs, KeepEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Episodes, WholeJobs, testing::Range<std::size_t>(0, episodes().size()),
                          [](const auto& test) { return std::string(episodes()[test.param].name); });
 
-/// The keeper is cut off for nearly 5 s, and the first calls reach it just as a commit's time is up.
+/// The keeper is cut off for nearly 5 s, and calls reach it just as a commit's time is up.
 TEST(AWholeJob, KeepsItsViewThroughTheLongestHiccupOfItsKeeper) {
   for (const std::uint64_t seed : {7'005'650, 7'010'741})
     EXPECT_EQ(run_schedule({.seed = seed}).violation, "");
