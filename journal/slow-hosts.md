@@ -55,6 +55,19 @@ On a shared virtual machine, once each. `pool/slowed_replay` gives each of three
 The replay's tasks count only the time in which they have their core, so quotas, neighbours and stops lengthen them. A lower clock rate
 does not, since they spin on the wall clock.
 
+## The campaign
+
+`pool/campaign` now leaves its slowed host to the job, has six drains besides, and fails if any other host is called slow. Both runs had
+seed 1 and four cores, gave the right digest, and left the slowed host after about 52 s. The limit is 1.3.
+
+| The cores | Calm | Stormy | Ratio |
+|---|---|---|---|
+| Shared with compilers, which had about 30% of them | 564 s | 764 s | **1.35, a failure** |
+| The same, but the campaign in a cgroup of 64 times the weight | 560 s | 603 s | 1.08 |
+
+The compilers' load changed from minute to minute. In the first storm, the 225 s after the last fault ran 13% slower than the calm run,
+and its workers were pre-empted for 1.98 times their work, against 1.69. So the first ratio most likely shows the neighbours.
+
 ## The farm
 
 `examples/farm.cpp` needed a request with a reply, and tasks in a trace. `call` is a send and a receive on a tag made from a number in
