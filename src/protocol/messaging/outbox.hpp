@@ -62,6 +62,20 @@ class Outbox {
   bool lay_out_express(const Operation& send, wire::FrameWriter& writer) const;
 
  private:
+  /// Sends that were refused at their post, as after a close, can only be last.
+  static Operation* successor(Operation& send) {
+    const auto next = std::next(send.queue->sends.iterator_to(send));
+    return next == send.queue->sends.end() || next->stage == Operation::Stage::decided ? nullptr
+                                                                                       : &*next;
+  }
+  static void unschedule(SendQueue& queue) {
+    if (!queue.in_line.is_linked()) return;
+    queue.is_parked = false;
+    if (queue.by_priority.is_linked()) queue.by_priority.unlink();
+    queue.in_line.unlink();
+  }
+  static wire::Frame header_of(const Operation& send, wire::FrameType type);
+
   /// Whether this message, if it is eager, has its payload in its own frame.
   [[nodiscard]] bool is_record(const Operation& send) const;
   /// Whether it waits for the window rather than be pulled, which would cost more than its bytes.
