@@ -166,7 +166,8 @@ void Puller::read_chunks(PullStream& stream) {
   // A large chunk is read alone, so a bad or slow page in it costs other transfers only a new
   // stream. Until that has happened once, it is not worth the time that its check would take.
   Chunk& first = stream.chunks.front();
-  const bool is_large = first.size > wire::max_chunk_bytes / 2;
+  const bool is_large = first.size > wire::max_chunk_bytes / 2 ||
+                        (first.size == wire::max_chunk_bytes / 2 && first.is_of_a_bundle());
   const bool is_unchecked = is_large && trusts_pages_ && first.payload == Payload::undecided &&
                             first.transfer->is_available();
   if (is_unchecked) first.payload = Payload::buffer;

@@ -245,7 +245,8 @@ std::uint64_t Puller::bytes_worth_waking_for(const PullStream& stream) const {
   if (source.by_age.empty() && stream.chunks.size() == 1 && bytes > 2 * end_bytes &&
       !window_.is_relaxed())
     return bytes - end_bytes;
-  if (source.by_age.empty() || source.share.rivals > 0) return bytes;
+  if (source.by_age.empty() || source.share.rivals > 0 || stream.chunks.front().is_of_a_bundle())
+    return bytes;
   const std::uint64_t most = window_.chunk_bytes(source.share);
   std::uint64_t payload_bytes = stream.chunks.front().unmoved_payload_bytes();
   for (auto next = std::next(stream.chunks.begin());

@@ -46,7 +46,8 @@ ChunkRun::ChunkRun(std::deque<Chunk>& chunks, std::size_t first, std::size_t las
   std::uint64_t bytes = 0;
   for (std::size_t i = first; i < last && chunks_.size() < 16; ++i) {
     bytes += chunks[i].unmoved_payload_bytes();
-    if (bytes > wire::max_chunk_bytes && !chunks_.empty()) break;
+    const std::uint64_t most_bytes = wire::max_chunk_bytes / (chunks[i].is_of_a_bundle() ? 2 : 1);
+    if (bytes > most_bytes && !chunks_.empty()) break;
     chunks_.push_back(&chunks[i]);
   }
 }

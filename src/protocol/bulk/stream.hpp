@@ -59,6 +59,11 @@ struct Chunk {
   std::uint64_t moved_bytes = 0;  ///< The header's included.
   std::uint32_t checksum = 0;
 
+  /// Its messages wait for each other, and the next ones for them. So sharing a call with a second
+  /// costs a stream more time than it saves. See journal/rate-and-recalls.md.
+  [[nodiscard]] bool is_of_a_bundle() const {
+    return transfer != nullptr && transfer->operation->is_bundle;
+  }
   [[nodiscard]] std::uint64_t bytes_to_move() const { return sizeof header + size - moved_bytes; }
   [[nodiscard]] std::uint64_t moved_payload_bytes() const {
     return moved_bytes - std::min<std::uint64_t>(moved_bytes, sizeof header);
