@@ -341,7 +341,11 @@ void ControlLoop::run_posted() {
   messaging.run_posts(mailbox.collect(), [&] {
     Job& job = mailbox.take_next();
     scout.step(job);
+    const Operation* const operation = protocol::Lookahead::as_operation(job);
+    const bool is_brief = operation != nullptr && operation->kind <= Operation::Kind::receive &&
+                          operation->names_one_peer();
     job.run();
+    return is_brief ? protocol::Post::brief : protocol::Post::any;
   });
   mailbox.finish_run();
 }

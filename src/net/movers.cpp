@@ -174,6 +174,10 @@ void Movers::unlocked(absl::FunctionRef<void()> work) {
   this_mover_->is_unlocked = false;
 }
 
+bool Movers::touch_member(std::span<const iovec> memory, protocol::Access access) {
+  return memory::touch_pages(memory, access);
+}
+
 bool Movers::touch_pages(std::span<const iovec> memory, protocol::Access access) {
   return slow_faults_.touch_pages(memory, access);
 }

@@ -44,6 +44,7 @@ class Movers final : public protocol::BulkHost {
   ThreadReserve& threads() { return threads_; }
 
   void unlocked(absl::FunctionRef<void()> work) override;
+  bool touch_member(std::span<const iovec> memory, protocol::Access access) override;
   bool touch_pages(std::span<const iovec> memory, protocol::Access access) override;
   void populate(std::span<std::byte> part) override { memory::populate(part); }
   bool is_resident(std::span<const iovec> memory) override { return memory::is_resident(memory); }

@@ -8,8 +8,15 @@
 namespace landfall::wire {
 namespace {
 
+constexpr std::size_t sealed_bytes = offsetof(Frame, header_checksum);
+
 std::uint32_t checksum_of(const Frame& frame, Position position) {
-  return checksum(bytes_of(frame).first(offsetof(Frame, header_checksum))) ^ position;
+  return checksum_of_words<sealed_bytes>(bytes_of(frame).data()) ^ position;
+}
+
+/// Most frames have none.
+std::uint32_t checksum_of_payload(std::span<const std::byte> payload) {
+  return payload.empty() ? 0 : checksum(payload);
 }
 
 std::uint64_t payload_bytes_of(const Frame& frame) {
@@ -31,9 +38,8 @@ void seal(Frame& frame, Position position) { frame.header_checksum = checksum_of
 
 Position seal_all(std::span<std::byte> frames, Position first) {
   for (; !frames.empty(); frames = frames.subspan(frame_length(frames))) {
-    auto frame = load<Frame>(frames);
-    seal(frame, first++);
-    std::memcpy(frames.data(), &frame, sizeof frame);
+    const std::uint32_t seal = checksum_of_words<sealed_bytes>(frames.data()) ^ first++;
+    std::memcpy(&frames[sealed_bytes], &seal, sizeof seal);
   }
   return first;
 }
@@ -56,7 +62,7 @@ Parsed parse(std::span<const std::byte> bytes, Position position) {
   if (bytes.size() < sizeof frame + payload_bytes) return {};
 
   const auto payload = bytes.subspan(sizeof frame, payload_bytes);
-  if (checksum(payload) != frame.payload_checksum) return {Parsed::Status::corrupt};
+  if (checksum_of_payload(payload) != frame.payload_checksum) return {Parsed::Status::corrupt};
   return {Parsed::Status::whole, frame, payload};
 }
 
@@ -75,7 +81,8 @@ void FrameWriter::add_gathered(Frame frame, std::span<const std::span<std::byte>
 
 void FrameWriter::finish(Frame frame, std::size_t payload_bytes) {
   if (has_payload_checksum(frame))
-    frame.payload_checksum = checksum(space_.subspan(used_ + sizeof frame, payload_bytes));
+    frame.payload_checksum =
+        checksum_of_payload(space_.subspan(used_ + sizeof frame, payload_bytes));
   std::memcpy(&space_[used_], &frame, sizeof frame);
   used_ += sizeof frame + payload_bytes;
 }

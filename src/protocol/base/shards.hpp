@@ -198,15 +198,19 @@ class PerSlice {
 
   [[nodiscard]] T& of(Rank rank) const {
     std::unique_ptr<Padded>& own = all_[shards_.slice_of(rank)];
-    if (!own) [[unlikely]]
-      own = std::make_unique<Padded>();
-    return own->value;
+    return own ? own->value : make(own);
   }
 
  private:
   struct alignas(64) Padded {
     T value;
   };
+
+  /// Apart, so that `of` is small enough to be inlined.
+  [[gnu::noinline, gnu::cold]] static T& make(std::unique_ptr<Padded>& place) {
+    place = std::make_unique<Padded>();
+    return place->value;
+  }
 
   const Shards& shards_;
   std::unique_ptr<std::unique_ptr<Padded>[]> all_;

@@ -18,6 +18,10 @@ class BulkHost {
   /// Only within `unlocked`, since it waits for page faults. False if any page does not allow that
   /// access. A write leaves the memory's contents unspecified.
   virtual bool touch_pages(std::span<const iovec> memory, Access access) = 0;
+  /// The same for one of a bundle's members, which is too short to be timed for `are_faults_slow`.
+  virtual bool touch_member(std::span<const iovec> memory, Access access) {
+    return touch_pages(memory, access);
+  }
   /// Only within `unlocked`. Saves a read into that part of a buffer its page faults.
   virtual void populate(std::span<std::byte> /*part*/) {}
   /// The loop's thread is held up within `unlocked`. Has another serve the loop from now on. False

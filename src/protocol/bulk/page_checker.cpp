@@ -1,5 +1,6 @@
 #include "protocol/bulk/page_checker.hpp"
 
+#include <bit>
 #include <cassert>
 
 namespace landfall::protocol {
@@ -17,6 +18,7 @@ const Bundle* sent_bundle_of(const Transfer& transfer) {
 void add_steps(PageCheck& check, Chunk& chunk) {
   const Bundle* const bundle = sent_bundle_of(*chunk.transfer);
   Bundle::Mask members = bundle != nullptr ? bundle->members_in(chunk.offset, chunk.size) : 0;
+  check.steps.reserve(check.steps.size() + std::popcount(members));
   if (members == 0 || chunk.size == 0) check.steps.push_back({&chunk});
   for_each_slice(*chunk.transfer->operation, chunk.offset, chunk.size, [&](auto slice) {
     if (members != 0) check.steps.push_back({&chunk, members & -members});
@@ -66,7 +68,9 @@ bool PageChecker::check(Stream& stream, const ChunkRun& run, const Visit& on_cha
     for (int at = 0;; ++at) {
       PageCheck::Step& step = check.steps[at];
       step.goes_aside = step.may_go_aside && !host_.is_resident(step.memory);
-      step.is_usable = !step.goes_aside && host_.touch_pages(step.memory, access_);
+      step.is_usable =
+          !step.goes_aside && (step.is_member() ? host_.touch_member(step.memory, access_)
+                                                : host_.touch_pages(step.memory, access_));
       if (at + 1 == std::ssize(check.steps) ||
           !check.position.compare_exchange_strong(at, at + 1)) {
         return;

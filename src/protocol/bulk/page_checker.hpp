@@ -21,6 +21,8 @@ struct PageCheck {
     bool is_usable = false;
     bool may_go_aside = false;
     bool goes_aside = false;
+
+    [[nodiscard]] bool is_member() const { return member != ~Bundle::Mask{0}; }
   };
 
   Stream* stream = nullptr;  ///< Null once the stream has gone on, or closed, without it.

@@ -19,6 +19,9 @@
 
 namespace landfall::protocol {
 
+/// How long a post may take. A send or receive for one peer is brief.
+enum class Post : std::uint8_t { brief, any };
+
 /// Sends, receives and subscriptions, from their posts to their completions.
 ///
 /// Each turn calls `run_posts` and the inputs in any order, then `take_turn` once, then `deliver`.
@@ -30,7 +33,7 @@ class Messaging final : public Failures {
   // The turn.
 
   /// Calls `run_next` for as many of the `waiting` posts as this turn has time for.
-  void run_posts(std::size_t waiting, absl::FunctionRef<void()> run_next);
+  void run_posts(std::size_t waiting, absl::FunctionRef<Post()> run_next);
   /// Does a bounded part of the deferred work. Returns `has_deferred_work()`.
   bool take_turn(bool is_tick);
   [[nodiscard]] bool has_deferred_work() const;

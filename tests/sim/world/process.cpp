@@ -132,7 +132,10 @@ void Process::run_posted() {
   auto commands = std::exchange(mailbox, {});
   auto next = commands.begin();
   runs_posts_ = true;
-  engine_.messaging().run_posts(commands.size(), [&] { (*next++)(engine_); });
+  engine_.messaging().run_posts(commands.size(), [&] {
+    (*next++)(engine_);
+    return protocol::Post::any;
+  });
   runs_posts_ = false;
   mailbox.insert(mailbox.begin(), std::move_iterator(next), std::move_iterator(commands.end()));
 }
