@@ -85,12 +85,15 @@ unsigned progress_threads_for(const Options& options, long ranks_here) {
 /// has left no cores for them.
 unsigned shards_for(const Options& options, Rank job_size, bool is_packed) {
   constexpr std::size_t cores_for_a_shard = 4;
+  // Two would gain little over one thread with bundles, which they have to do without.
+  constexpr std::size_t fewest = 3;
+  const std::size_t afforded = os::rank_cores().size() / cores_for_a_shard;
   rlimit descriptors{};
   getrlimit(RLIMIT_NOFILE, &descriptors);
   if (is_packed || options.reserved_cores > 0 || !options.progress_cores.empty() ||
       descriptors.rlim_cur < 1024)
     return 0;
-  return std::min<std::size_t>(os::rank_cores().size() / cores_for_a_shard, job_size - 1);
+  return std::min<std::size_t>(afforded < 2 ? 0 : std::max(afforded, fewest), job_size - 1);
 }
 
 net::Placement placement_for(const Options& options) {
