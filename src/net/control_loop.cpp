@@ -236,7 +236,9 @@ bool ControlLoop::take_turn(std::span<const epoll_event> events) {
   shard_loops_.recall();
   engine_.begin_turn();
   answer_memory_shortage();
-  run_posted();
+  if (!events.empty() || !mailbox_.has_only_posts_of_shards() ||
+      !engine_.may_leave_posts_to_shards())
+    run_posted();
   mailbox_.run_notices(most_notices_in_a_turn);
   // The first socket may use up the turn, and epoll reports the busy ones in the same order.
   ++turns_;

@@ -115,6 +115,10 @@ class Mailbox {
   [[nodiscard]] bool has_work() const {
     return !collected_.empty() || !jobs_.empty() || !collected_notices_.empty();
   }
+  /// Whether a `collect` would find only posts that are for shards.
+  [[nodiscard]] bool has_only_posts_of_shards() const {
+    return slices_ != nullptr && !has_work() && !slices_->has_any_for(shard_);
+  }
   /// Those that a shard had no time for. This mailbox has none left over.
   void take_rest_of(Mailbox& shards) { add_posts_of_slices(std::move(shards.collected_)); }
   /// Returns false if work came in, and the loop must not block.

@@ -256,9 +256,9 @@ bool ShardLoop::await_recall(std::chrono::steady_clock::time_point limit) {
   return !is_awaited_ && seat_ == Seat::recalled;
 }
 
-std::vector<epoll_event> ShardLoop::neglected_events(protocol::Time now) {
+bool ShardLoop::is_neglected(protocol::Time now) {
   if (std::exchange(turns_seen_, turns_) != turns_) turn_seen_at_ = now;
-  return now - turn_seen_at_ < longest_neglect ? std::vector<epoll_event>() : poller_.peek();
+  return now - turn_seen_at_ >= longest_neglect;
 }
 
 void ShardLoop::stop() {

@@ -43,8 +43,9 @@ class ShardLoop {
     is_awaited_ = false;
   }
   [[nodiscard]] bool is_abandoned() const { return is_abandoned_; }
-  /// After a recall: the events of its sockets, if it has had no turn for a while.
-  std::vector<epoll_event> neglected_events(protocol::Time now);
+  /// After a recall: whether it has had no turn for a while.
+  bool is_neglected(protocol::Time now);
+  std::vector<epoll_event> peek_at_events() { return poller_.peek(); }
   void stop();
 
  private:

@@ -148,8 +148,11 @@ void ShardLoops::note_return(ShardIndex shard, Operation& held) {
 
 void ShardLoops::cover_for_late_shards() {
   if (!shards_.is_split()) return;
-  for (ShardLoop& loop : loops_) {
-    for (const epoll_event& event : loop.neglected_events(node_.engine.wall_time()))
+  for (ShardIndex shard = 1; shard <= loops_.size(); ++shard) {
+    ShardLoop& loop = loops_[shard - 1];
+    if (!loop.is_neglected(node_.engine.wall_time())) continue;
+    if (boxes_.has_any_for(shard)) node_.engine.host().run_posted();
+    for (const epoll_event& event : loop.peek_at_events())
       node_.engine.links().handle_socket(event.data.u64, is_readable(event));
   }
 }

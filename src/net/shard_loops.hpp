@@ -56,7 +56,7 @@ class ShardLoops {
   /// Before each. It waits for the turns that shards are in, or takes those over.
   void recall();
   /// Inside each. A shard that waits for a core may find itself recalled whenever it gets one, so
-  /// the node reads for those that have had no turn of late.
+  /// the node reads and posts for those that have had no turn of late.
   void cover_for_late_shards();
   /// After each. Returns whether the next is due at once, given whether it `is_busy`.
   bool lend(bool is_busy);

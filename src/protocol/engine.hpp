@@ -56,6 +56,14 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   [[nodiscard]] bool must_wake(ShardIndex shard) const {
     return must_wake_all_ || links_.has_work_for(shard);
   }
+  /// For a turn of the node that has no post or event of its own: whether it may leave the shards'
+  /// posts to them. Otherwise each tick would have one thread do the work of all.
+  [[nodiscard]] bool may_leave_posts_to_shards() {
+    // A receive among them would go before a subscription, and a send before an urgent one.
+    return shards_.is_split() && !shards_.has_errands() && usher().lane() == nullptr &&
+           (standing().empty() || !could_use_a_receive()) && !messaging_.has_readmits() &&
+           !messaging_.has_deferred_work() && !views_.has_work();
+  }
   /// No shard may be in a turn, unless that will never end. The host has `waited` so long for that.
   void recall_shards(Duration waited = {});
 

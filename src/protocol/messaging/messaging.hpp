@@ -37,6 +37,7 @@ class Messaging final : public Failures {
   /// Does a bounded part of the deferred work. Returns `has_deferred_work()`.
   bool take_turn(bool is_tick);
   [[nodiscard]] bool has_deferred_work() const;
+  [[nodiscard]] bool has_readmits() const { return !readmits_.empty() || !held_readmits_.empty(); }
   /// Completes the receives that hold their whole message. It
   /// must precede whatever would fail them: a `leave`, a revocation, or closing.
   void settle_receives();

@@ -59,10 +59,12 @@ void Process::take_turn(const Loop::Events& events) {
     return engine_.messaging().finish_late_work();
   }
   sleep_ = Sleep::awake;
+  const bool has_own_inputs = !mailbox_.empty() || !events.empty() || has_callers();
   if (!recall_shards()) return;
   const bool was_split = engine_.shards().is_split();
   engine_.begin_turn();
-  run_posted();
+  // The shards' posts then wait for the next turn.
+  if (has_own_inputs || !engine_.may_leave_posts_to_shards()) run_posted();
   const bool listener_first = has_callers() && world_.random.one_in(2);
   if (listener_first) engine_.handle_listener();
   for (const Loop::Event& event : events) engine_.handle_socket(event.token, event.readable);
