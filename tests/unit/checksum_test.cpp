@@ -25,4 +25,13 @@ TEST(Checksum, IsTheSameForEveryShortLengthAsByteByByte) {
   }
 }
 
+TEST(Checksum, OfAFewWordsIsTheSameAtAnyAlignment) {
+  std::vector<std::byte> bytes;
+  while (bytes.size() < 72) bytes.push_back(static_cast<std::byte>(37 * bytes.size() + 1));
+  for (std::size_t at = 0; at < 8; ++at) {
+    EXPECT_EQ(checksum_of_words<44>(&bytes[at]), checksum(std::span(bytes).subspan(at, 44)));
+    EXPECT_EQ(checksum_of_words<64>(&bytes[at]), checksum(std::span(bytes).subspan(at, 64)));
+  }
+}
+
 }  // namespace landfall::wire
