@@ -2,6 +2,7 @@
 
 #include <sys/prctl.h>
 
+#include "landfall/handover.hpp"
 #include "memory/guarded.hpp"
 #include "net/memory_shortage.hpp"
 #include "net/progress_thread.hpp"
@@ -158,11 +159,13 @@ bool ShardLoop::try_to_sit_down() {
   Seat seat = Seat::free;
   if (!seat_.compare_exchange_strong(seat, gives_way ? Seat::recalled : Seat::in_turn))
     return false;
+  detail::take_over_at(&seat_);
   if (gives_way) group_.call_node();
   return !gives_way;
 }
 
 void ShardLoop::get_up() {
+  detail::hand_over_at(&seat_);
   Seat seat = Seat::in_turn;
   if (seat_.compare_exchange_strong(seat, Seat::free)) {
     if (group_.shards_.is_node_wanted()) group_.call_node();
@@ -235,6 +238,7 @@ void ShardLoop::abandon_turn() {
 void ShardLoop::lend() {
   // A receive that could wait when it was posted may have to fail after the node's turn.
   const bool must_wake = group_.node_.engine.must_wake(index_) || group_.boxes_.has_any_for(index_);
+  detail::hand_over_at(&seat_);
   seat_ = Seat::free;
   seat_.notify_one();
   if (must_wake) mailbox_.wake();
@@ -245,6 +249,7 @@ void ShardLoop::begin_recall() {
   while (!seat_.compare_exchange_weak(
       seat, seat == Seat::in_turn ? Seat::in_last_turn : Seat::recalled)) {
   }
+  detail::take_over_at(&seat_);
   is_awaited_ = seat == Seat::in_turn;
 }
 
@@ -253,6 +258,7 @@ bool ShardLoop::await_recall(std::chrono::steady_clock::time_point limit) {
   const std::int64_t end = limit.time_since_epoch() / 1ns;
   const timespec deadline{.tv_sec = end / std::nano::den, .tv_nsec = end % std::nano::den};
   is_awaited_ = sem_clockwait(&has_got_up_, CLOCK_MONOTONIC, &deadline) != 0;
+  detail::take_over_at(&seat_);
   return !is_awaited_ && seat_ == Seat::recalled;
 }
 

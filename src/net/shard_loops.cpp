@@ -3,6 +3,7 @@
 #include <numeric>
 #include <system_error>
 
+#include "landfall/handover.hpp"
 #include "net/memory_shortage.hpp"
 #include "protocol/engine.hpp"
 
@@ -24,6 +25,7 @@ bool ShardLoops::start() try {
     if (shard > loops_.size()) loops_.emplace_back(*this, shard);
     loops_[shard - 1].start();
   }
+  detail::hand_over_at(&loops_);
   return true;
 } catch (const std::system_error&) {
   return false;
@@ -59,6 +61,7 @@ bool ShardLoops::post(Operation* operation, Rank peer, bool can_wait) {
 
 void ShardLoops::wake_owner(unsigned slice, bool can_wait) {
   const ShardIndex owner = node_.mailbox.note_post_in(slice);
+  detail::take_over_at(&loops_);
   owner == protocol::whole_node ? node_.wake()
                                 : void(loops_[owner - 1].mailbox().note_post(can_wait));
 }

@@ -16,6 +16,7 @@ Usher::~Usher() = default;
 
 UrgentLane& Usher::make_lane(UrgentHost& host) {
   owned_lane_ = std::make_unique<UrgentLane>(host, context_.presence);
+  detail::hand_over_at(&lane_);
   lane_ = owned_lane_.get();
   return *owned_lane_;
 }

@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "landfall/handover.hpp"
 #include "protocol/messaging/context.hpp"
 #include "protocol/urgent/leftover.hpp"
 
@@ -33,7 +34,11 @@ class Usher {
   ~Usher();
 
   // Any thread may call these.
-  [[nodiscard]] UrgentLane* lane() const { return lane_.load(); }
+  [[nodiscard]] UrgentLane* lane() const {
+    UrgentLane* const lane = lane_.load();
+    if (lane != nullptr) detail::take_over_at(&lane_);
+    return lane;
+  }
   /// Only once. `host` must outlive the engine's last turn.
   UrgentLane& make_lane(UrgentHost& host);
   /// Wraps a cancel or a revocation that is about to be posted. No copy overtakes it.
