@@ -174,6 +174,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Only the program's code needs a worker](only-the-programs-code-needs-a-worker.md), and [small adapters](small-adapters.md)
 - [Making CI steady, and the edit loop short](steady-ci.md)
 - [Measuring a fat rank](fat-rank.md), [shards](shards.md), and [shards near the roofline](shards-near-the-roofline.md)
+- [The rate of records, and what a recall costs](rate-and-recalls.md)
 - [Ready queues for many cores](ready-queues.md)
 - [What the fixes of 0.6 cost](cost-of-0.6-fixes.md)
 - [Simulating whole jobs](simulating-whole-jobs.md)
