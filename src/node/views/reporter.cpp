@@ -169,7 +169,6 @@ std::optional<wire::ViewReport> ViewAgent::Reporter::take_stock() {
 membership::Reply ViewAgent::Reporter::call_keeper(const membership::Request& call) {
   has_news_ = false;
   if (line_) {
-    const wire::Endpoint known = line_->answered_at();
     membership::Reply answer = line_->send(call, relays_);
     if (const auto* const update = std::get_if<membership::reply::Update>(&answer)) {
       line_->keep_lifeline();
@@ -179,7 +178,8 @@ membership::Reply ViewAgent::Reporter::call_keeper(const membership::Request& ca
     } else if (std::holds_alternative<membership::reply::Mismatch>(answer)) {
       following_ = 0;
     }
-    if (line_->answered_at() != known) relay_to_keeper(core_, line_->answered_at());
+    if (line_->answered_at() != relays_to_)
+      relay_to_keeper(core_, relays_to_ = line_->answered_at());
     return answer;
   }
   own_desk_->answer(call, Clock::now());

@@ -49,6 +49,7 @@ class ViewAgent::Reporter {
   std::optional<membership::KeeperLine> line_;
   std::optional<membership::Desk> own_desk_;  ///< A job of one rank needs no other keeper.
   membership::Relays relays_;                 ///< For the next call, if its link is dead.
+  wire::Endpoint relays_to_{};                ///< Where this rank puts the calls of others through.
   Requests requests_;
   /// The job's `places`, and its `changes` when they were taken.
   std::shared_ptr<const membership::Roster> places_;

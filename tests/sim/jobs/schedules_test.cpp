@@ -25,6 +25,12 @@ TEST(AWholeJob, KeepsItsViewThroughTheLongestHiccupOfItsKeeper) {
     EXPECT_EQ(run_schedule({.seed = seed}).violation, "");
 }
 
+/// The keeper dies between a rank's first handshake and its answer. Then a link to the next dies.
+TEST(AWholeJob, RelaysToAKeeperWhoseFirstAnswerWasLost) {
+  for (const std::uint64_t seed : {7'007'658, 8'005'249})
+    EXPECT_EQ(run_schedule({.seed = seed}).violation, "");
+}
+
 /// It fails if the library learns anything from the real host, such as the time.
 TEST(AWholeJob, ReplaysExactly) {
   const auto play = [](std::uint64_t seed) {
