@@ -11,7 +11,7 @@ a row says otherwise.
 | A job that lost all ranks at that point "resumed" from the empty folder | The same |
 | A job that SIGTERM to its hosts had ended gave 0, if its ranks exited with 0 | [Fixed](bugs/obliging-ranks-give-status-0.md) |
 | A resume with both levels went back to the folder, and did not tell the program | [Fixed](bugs/resume-hides-a-step-back.md) |
-| If a hosts file lists only the first host, that host's agent founds a second job after a reboot. In the trial, the second took the folder, and the first failed | Open: `pool/lone_first_host_founds_a_second_job`. The agent has nobody to ask. It would need a record that outlives the reboot, or a call from the sitting supervisor before it founds |
+| If a hosts file lists only the first host, that host's agent founds a second job after a reboot. In the trial, the second took the folder, and the first failed | [Fixed](bugs/first-host-founds-a-second-job.md) |
 
 ## Faults at awkward moments
 

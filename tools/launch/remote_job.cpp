@@ -227,8 +227,14 @@ std::optional<Place> own_place(const Layout& layout, const std::string& given,
 /// Gets a place in the running job for a host that its file does not list.
 void enlist(AgentSetup& setup, const std::string& host, const std::string& source) try {
   const auto within = bootstrap::join_timeout_from_environment();
-  const auto call = [&] { return call_supervisor(setup); };
   using namespace std::chrono_literals;
+  // The first host may have been started at the same time.
+  const auto call = [&, end = Clock::now() + 2 * time_to_be_called] {
+    for (;; std::this_thread::sleep_for(250ms)) {
+      std::optional<Carrier> supervisor = call_supervisor(setup);
+      if (supervisor || Clock::now() >= end) return supervisor;
+    }
+  };
   setup.place = ask_pool({.kind = PoolRequest::Kind::enlist,
                           .hosts = host,
                           .within_ms = static_cast<std::uint64_t>(within / 1ms)},
@@ -306,7 +312,8 @@ int run_as_listed_agent(const RemoteJobSpec& given, const std::string& host) {
     layout.make_lasting(spec, spec.job_dir);
     if (!place) enlist(setup, host.empty() ? own_host() : host, spec.hosts_file);
     // The first host may be coming back to a job that has gone on without it.
-    if (setup.place == 0 && !find_office(setup.key(), setup.names, setup.agents_port))
+    if (setup.place == 0 && !find_office(setup.key(), setup.names, setup.agents_port) &&
+        !(layout.recovery.max_ranks > 0 && is_called_by_a_job(setup.key(), setup.agents_port)))
       return layout.found(spec, /*fan_out=*/0);
   } else {
     setup.logins = {""};

@@ -19,6 +19,12 @@ constexpr auto time_for_a_handshake = 2ms;
 /// It may have the whole ledger.
 constexpr auto time_for_an_answer = 4s;
 
+wire::Letter accept_any(const wire::Greeting& call) { return {{.purpose = call.purpose}}; }
+
+bootstrap::Address any_address() {
+  return bootstrap::wildcard_address(bootstrap::Interfaces().has_ipv6());
+}
+
 }  // namespace
 
 void Inquiries::ask(const std::string& host, std::uint16_t port, const Question& question,
@@ -87,6 +93,30 @@ std::optional<Answer> find_office(const wire::Secret& key, const std::vector<std
   return best;
 }
 
+bool is_called_by_a_job(const wire::Secret& key, std::uint16_t port) {
+  const os::Descriptor listener = bootstrap::try_listen({any_address(), port});
+  if (!listener) return false;
+  std::list<Carrier> callers;
+  bootstrap::RpcLoop rpc(key);
+  rpc.serve(listener, accept_any, [&](bootstrap::Outcome& call) {
+    if (call.socket) callers.emplace_back(std::move(*call.socket));
+  });
+  bool is_called = false;
+  for (const auto end = Clock::now() + time_to_be_called; !is_called && Clock::now() < end;) {
+    rpc.wait(Clock::now() + 10ms);
+    // Newcomers call too, but name no office.
+    callers.remove_if([&](Carrier& caller) {
+      bool has_asked = false;
+      caller.work([&](const Message& message) {
+        has_asked = true;
+        is_called |= wire::unpack<Question>(message.text).value_or(Question{}).office.term > 0;
+      });
+      return has_asked || caller.is_closed();
+    });
+  }
+  return is_called;
+}
+
 Succession::Succession(const AgentSetup& setup, std::uint64_t life, bootstrap::RpcLoop& rpc,
                        const Poller& poller, int registry)
     : setup_(setup),
@@ -94,16 +124,14 @@ Succession::Succession(const AgentSetup& setup, std::uint64_t life, bootstrap::R
       registry_(registry),
       election_(ledger_, life, now_),
       inquiries_(rpc, poller) {
-  const bootstrap::Address any = bootstrap::wildcard_address(bootstrap::Interfaces().has_ipv6());
+  const bootstrap::Address any = any_address();
   // The ledger has each agent's port. Only newcomers and commands need the usual one.
   listener_ = bootstrap::try_listen({any, setup.agents_port});
   if (!listener_) listener_ = bootstrap::listen_in_range(any, 0, 0, 0);
-  rpc.serve(
-      listener_, [](const wire::Greeting& call) { return wire::Letter{{.purpose = call.purpose}}; },
-      [this](bootstrap::Outcome& call) {
-        if (call.socket)
-          callers_.emplace_back(Carrier(std::move(*call.socket)), now_).first.watch(poller_);
-      });
+  rpc.serve(listener_, accept_any, [this](bootstrap::Outcome& call) {
+    if (call.socket)
+      callers_.emplace_back(Carrier(std::move(*call.socket)), now_).first.watch(poller_);
+  });
 }
 
 std::uint16_t Succession::port() const { return bootstrap::local_endpoint(listener_).port; }
@@ -186,9 +214,17 @@ void Succession::keep_the_job_folder() try {
 } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the job does not need it.
 }
 
+/// An agent that the user starts there would otherwise found a second job.
+void Succession::call_the_first_host() {
+  if (setup_.place == 0 || !setup_.logins.empty() || now_ < next_call_of_the_first_host_) return;
+  next_call_of_the_first_host_ = now_ + pulse_period / 2;
+  inquiries_.ask(setup_.names.front(), setup_.agents_port, {office()}, [](const auto&) {});
+}
+
 void Succession::look_after_supervisor() {
   if (!supervisor_ || !to_supervisor_) return;
   keep_the_job_folder();
+  call_the_first_host();
   to_supervisor_->work([this](const Message& message) {
     if (const auto office = wire::unpack<Office>(message.text))
       make(election_.proclaim(*office, now_));

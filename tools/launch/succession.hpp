@@ -57,6 +57,12 @@ inline constexpr std::size_t hosts_in_an_attempt = 32;
 std::optional<Answer> find_office(const wire::Secret& key, const std::vector<std::string>& hosts,
                                   std::uint16_t port, unsigned attempt = 0);
 
+/// A job's orphans, or its supervisor's agent, call the first host within this time.
+inline constexpr auto time_to_be_called = Election::time_to_be_orphaned + 2 * pulse_period;
+/// Whether they do. A job that has grown onto hosts which the file lacks can be found in no other
+/// way, once the listed ones are lost.
+bool is_called_by_a_job(const wire::Secret& key, std::uint16_t port);
+
 /// What an agent of a lasting job does beyond its ranks: it keeps a copy of the ledger, takes part
 /// in elections, and is the parent of the supervisor while it has won one.
 class Succession {
@@ -92,6 +98,7 @@ class Succession {
   void start_supervisor(std::uint64_t term);
   void look_after_supervisor();
   void keep_the_job_folder();
+  void call_the_first_host();
   void make(const std::vector<Election::Call>& calls);
 
   const AgentSetup& setup_;
@@ -108,6 +115,7 @@ class Succession {
   std::unique_ptr<Guardian> job_folder_;
   std::future<std::unique_ptr<Guardian>> next_job_folder_;
   Clock::time_point next_look_at_folder_{};
+  Clock::time_point next_call_of_the_first_host_{};
   std::optional<Process> supervisor_;
   std::uint64_t supervisors_term_ = 0;
   std::optional<Carrier> to_supervisor_;
