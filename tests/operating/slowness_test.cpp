@@ -60,6 +60,12 @@ TEST_F(Load, SparesAHubWhoseTasksWaitOnlyForItsTransfers) {
   EXPECT_THAT(screen(), HasSubstr("Rank 3 keeps pace, but has more work"));
 }
 
+TEST_F(Load, AscribesNoMoreWorkToARankThatReportsAsMuchAsTheRest) {
+  report_work();
+  job.ranks[3].waiting = 0.05;
+  EXPECT_THAT(screen(), HasSubstr("Rank 3 keeps pace, but spends time outside its tasks"));
+}
+
 TEST_F(Load, NamesTheRankWhoseTasksLagAndNotTheHub) {
   report_work();
   job.ranks[3].waiting = 0.05;

@@ -152,6 +152,13 @@ Slowness find_slowness(const JobLoad& job) {
       list.push_back({load, &RankLoad::waiting, waiters[load.rank], true});
     }
   }
+  const auto in_tasks = [](const RankLoad& load) {
+    const wire::Work& work = load.work;
+    return static_cast<double>(work.spent_ns) / std::max(static_cast<double>(work.elapsed_ns), 1.0);
+  };
+  const double typical_in_tasks = median(job.ranks, in_tasks, std::less{});
+  for (SlowRank& rank : found.busy_ranks)
+    rank.has_more_tasks = in_tasks(rank.load) >= typical_in_tasks + telling_share / 2;
   std::ranges::stable_sort(found.ranks, std::greater{}, excess);
   std::ranges::stable_sort(found.busy_ranks, std::greater{}, excess);
   std::ranges::stable_sort(lagging, std::greater{},

@@ -13,13 +13,14 @@ struct SlowRank {
   double RankLoad::*sign;
   double typical;  ///< That share or pace in the median rank, or in those that wait for it.
   bool is_against_waiters = false;
+  bool has_more_tasks = false;  ///< They take enough more of its time to explain that.
 };
 
 /// What stands out in a job, the worst first. Something is slow only compared with its fellows, so
 /// a job that is evenly loaded has nothing here, however busy it is.
 struct Slowness {
   std::vector<SlowRank> ranks{};
-  std::vector<SlowRank> busy_ranks{};  ///< Their tasks keep pace, so they only have more to do.
+  std::vector<SlowRank> busy_ranks{};  ///< Their tasks keep pace, so something else delays them.
   std::vector<LinkLoad> links{};
 };
 

@@ -60,8 +60,10 @@ std::string verdict(const JobLoad& job, const Slowness& slow) {
     text += explain(rank, "is slow or has more work");
   if (slow.ranks.size() > most_sentences)
     text += fmt::format("In all, {} ranks hold others up.\n", slow.ranks.size());
-  for (const SlowRank& rank : first_of(slow.busy_ranks, most_sentences))
-    text += explain(rank, "keeps pace, but has more work");
+  for (const SlowRank& rank : first_of(slow.busy_ranks, most_sentences)) {
+    text += explain(rank, rank.has_more_tasks ? "keeps pace, but has more work"
+                                              : "keeps pace, but spends time outside its tasks");
+  }
   for (const LinkLoad& link : first_of(slow.links, most_sentences)) {
     text += fmt::format(
         "The link between ranks {} and {} is slow: queued {} of the time at {}, round trip {:.1f} "
