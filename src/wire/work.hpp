@@ -47,9 +47,8 @@ struct Work {
   /// `typical` is the median `pace`. That cancels any error which all estimates share.
   [[nodiscard]] bool lags(double typical) const { return hosts_pace() >= 1.5 * typical; }
   /// A rank that is nearly idle holds nobody up, and its few tasks meet cold caches.
-  [[nodiscard]] bool is_slow(double typical) const {
-    return lags(typical) && hosts_ns() >= elapsed_ns / 10;
-  }
+  [[nodiscard]] bool is_busy() const { return has_tasks() && hosts_ns() >= elapsed_ns / 10; }
+  [[nodiscard]] bool is_slow(double typical) const { return lags(typical) && is_busy(); }
 
  private:
   [[nodiscard]] std::uint64_t hosts_ns() const {

@@ -11,7 +11,8 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-/// One rank on each host. A host that may be moved from is left at once, for a new one.
+/// One rank on each host, unless a test names a host twice. A host that may be moved from is left
+/// at once, for a new one.
 class SlowHost : public testing::Test {
  protected:
   static constexpr auto period = 5s;
@@ -73,6 +74,37 @@ TEST_F(SlowHost, IsFoundAmongTwoAndAmongThousands) {
 TEST_F(SlowHost, IsFoundWhateverTheEstimatesUnit) {
   EXPECT_THAT(run(1min, [](Rank rank) { return work(rank == 2 ? 0.003 : 0.001); }),
               ElementsAre("2"));
+}
+
+class SlowHostOfManyRanks : public SlowHost {
+ protected:
+  SlowHostOfManyRanks() { hosts.insert(hosts.end(), 15, "3"); }
+
+  /// Of those on the host 3, only rank 3 is busy.
+  auto with(wire::Work busy, wire::Work rest, unsigned rounds_a_task = 1) {
+    return [=, this](Rank rank) {
+      if (hosts[rank] != "3") return work(1);
+      return rank != 3 ? rest : (rounds + 1) % rounds_a_task == 0 ? busy : wire::Work{};
+    };
+  }
+};
+
+TEST_F(SlowHostOfManyRanks, IsLeftInTimeIfTheRestHaveNoTasks) {
+  EXPECT_THAT(run(40s, with(work(3), {})), IsEmpty());
+  EXPECT_THAT(run(5s, with(work(3), {})), ElementsAre("3"));
+}
+
+TEST_F(SlowHostOfManyRanks, IsLeftInTimeIfTheRestAreNearlyIdle) {
+  EXPECT_THAT(run(45s, with(work(3), work(3, 0.01))), ElementsAre("3"));
+}
+
+TEST_F(SlowHostOfManyRanks, IsLeftInTimeIfTheRestReportDuringALongTask) {
+  EXPECT_THAT(run(90s, with(work(3, 1, 30s), work(3, 0.01), 6)), ElementsAre("3"));
+}
+
+TEST_F(SlowHostOfManyRanks, IsNotOneOnWhichAllAreNearlyIdle) {
+  EXPECT_THAT(run(1h, with(work(9, 0.05), work(9, 0.05))), IsEmpty());
+  EXPECT_THAT(run(1h, with(work(9), work(9, 0.05), /*rounds_a_task=*/24)), IsEmpty());
 }
 
 TEST_F(SlowHost, IsNotOneWithMoreWorkOrHardlyAny) {

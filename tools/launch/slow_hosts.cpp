@@ -36,6 +36,7 @@ void SlowHosts::gather(std::span<const Report> reports, Calendar::time_point now
     evidence.earlier_ranks.swap(evidence.ranks);
     evidence.ranks.clear();
     evidence.work = {};
+    evidence.has_a_busy_rank = false;
   }
   for (const Report& report : reports) {
     Evidence& evidence = hosts_[std::string(report.host)];
@@ -45,8 +46,11 @@ void SlowHosts::gather(std::span<const Report> reports, Calendar::time_point now
       work.expected_ns = static_cast<std::uint64_t>(
           std::min(static_cast<double>(work.expected_ns) * found->second, 1e18));
     }
+    if (!work.has_tasks()) continue;
     evidence.work = evidence.work + work;
-    if (!evidence.work.has_tasks()) continue;
+    evidence.has_a_busy_rank |= work.is_busy();
+    if (evidence.weighed_at == Calendar::time_point{})
+      evidence.weighed_at = now - Duration(work.elapsed_ns);
     evidence.pace = evidence.work.pace();
     evidence.reported_at = now;
   }
@@ -58,15 +62,18 @@ void SlowHosts::gather(std::span<const Report> reports, Calendar::time_point now
 
 /// One report counts for a third at most, since a pause shows as one that is long and slow.
 bool SlowHosts::weigh(Evidence& evidence, double typical) const {
-  const wire::Work& work = evidence.work;
-  const Duration weight(
-      std::min<std::uint64_t>(work.elapsed_ns / evidence.ranks.size(), patience_.count() / 3 + 1));
-  if (!work.lags(typical)) evidence.well_for += weight;
+  const bool lags = evidence.work.lags(typical);
+  const Duration time = evidence.reported_at - evidence.weighed_at;
+  // Ranks that are nearly idle say nothing against one that is in a long task.
+  if (lags && !evidence.has_a_busy_rank && time < patience_) return false;
+  evidence.weighed_at = evidence.reported_at;
+  const Duration weight = std::clamp<Duration>(time, 0s, patience_ / 3 + 1ns);
+  if (!lags) evidence.well_for += weight;
   if (evidence.slow_for == 0s) {
     evidence.suspected_at = evidence.reported_at;
     evidence.is_known = false;
   }
-  evidence.slow_for += work.is_slow(typical) ? weight : -2 * weight;
+  evidence.slow_for += lags && evidence.has_a_busy_rank ? weight : -2 * weight;
   evidence.slow_for = std::clamp<Duration>(evidence.slow_for, 0s, patience_);
   return evidence.slow_for == patience_;
 }

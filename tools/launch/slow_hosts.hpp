@@ -48,9 +48,11 @@ class SlowHosts {
   struct Evidence {
     std::vector<Rank> ranks{};
     std::vector<Rank> earlier_ranks{};
-    wire::Work work{};  ///< Of this review.
-    double pace = 0;    ///< Of the last that had tasks.
+    wire::Work work{};             ///< Of this review.
+    bool has_a_busy_rank = false;  ///< In this review.
+    double pace = 0;               ///< Of the last that had tasks.
     Calendar::time_point reported_at{};
+    Calendar::time_point weighed_at{};
     Calendar::time_point suspected_at{};
     Duration slow_for{};
     Duration well_for{};
