@@ -167,12 +167,14 @@ void Pool::add(const PoolRequest& request, const std::vector<HostSlot>& slots, c
     absence->second.is_whole = true;
     absence->second.until = absence->second.next_try = {};
   }
-  // Earlier additions may still be on their way. And the ranks that the job has lost stay wanted,
-  // as far as hosts may yet return for them.
-  std::size_t away = 0;
+  // Earlier additions may still be on their way. And the ranks that the job lacks stay wanted, as
+  // far as other hosts are ready or may yet return for them.
+  std::size_t others = std::ranges::count_if(spares.ready(), [&](const Berth& berth) {
+    return std::ranges::find(hosts, berth.slot.host) == hosts.end();
+  });
   for (const auto& [host, absence] : spares.absences())
-    (absence.until == Calendar::time_point{} ? count : away) += absence.berths.size();
-  count += std::min(lacking, away);
+    (absence.until == Calendar::time_point{} ? count : others) += absence.berths.size();
+  count += std::min(lacking, others);
   state_.wanted = std::max<Rank>(state_.wanted, std::min<std::size_t>(count, ranks_.size()));
   if (is_enlisting)
     return settle(request.id, {Outcome::done, "", ranks_.places_of(hosts.at(0)).at(0)});
