@@ -58,10 +58,39 @@ urgent lane, or with a subscription and early messages. It also runs them for a 
 | `fat tiles` on host A | Records | Tiles, Gbit/s | p99, ms |
 |---|---|---|---|
 | Before | 137, 134, 131 | 21, 19, 24 | 153, 149, 146 |
-| The posts are left | 151, 163, 145 | 21, 23, 20 | 95, 85, 104 |
+| The posts are left, even in turns with events | 151, 163, 145 | 21, 23, 20 | 95, 85, 104 |
 | That, with no lending while notices wait, and no reading for late shards | 150, 151, 158 | 19, 20, 22 | 151, 116, 94 |
 
+**What shipped is stricter, and shows no gain.** It runs the posts in any turn with an event, since a handshake may begin a session. On the quiet host B:
+
+| `fat tiles`, all at 25 Gbit/s | Records | Recalls in 0.9 s | Those with events | Ms of waiting for shards | Ms with the node, in all |
+|---|---|---|---|---|---|
+| Every turn runs the posts | 166, 162, 157 | 35, 103, 54 | 20, 64, 29 | 39, 111, 70 | 257, 467, 372 |
+| As shipped | 157, 160, 170 | 64, 91, 69 | 37, 62, 43 | 72, 116, 72 | 332, 479, 316 |
+| That, with no lending while notices wait | 171, 157, 175 | 23, 32, 21 | 9, 24, 6 | 16, 49, 12 | 126, 230, 94 |
+
+I had taken the recalls for ticks. Over half have events, probably the movers' dials, and none has a post of the node's. The wait is only a quarter of a recall's cost.
+So the next step is to leave the posts in turns with events too, once it is shown that no session can begin without a pending readmission, and to try the third row
+again. That row also bounds the gain: with the node at a tenth of the time, the rate is 175 and not 195.
+
 The simulator failed the same 4 of 6,000 schedules with shards, and the same 1 of 1,000 with views too, before and after. None of 3,000 with bundles failed.
+
+## The result
+
+On host B, which lost almost no time to other machines. The peers and floors were not run again.
+
+| Row | 00bbf9f0 | Now | Now, with one change undone |
+|---|---|---|---|
+| `rate 1k-one-tag` | 745, 760, 723, 765 | 738, 758, 736, 764 | Bundles share calls: 674, 711, 691, 727 |
+| `rate 1k` | 813, 740, 776, 872 | 824, 790, 824, 816 | The same: 876, 780, 930, 805 |
+| `rate 1k-3-senders` | 1,100, 990, 909 | 1,267, 1,197, 1,207 | |
+| `rate 50k-8-threads` | 750, 655, 754 | 846, 756, 819 | |
+| `fat 150us` | 209, 210, 214 | 220, 220, 218 | Every turn runs the posts: 221, 219, 220 |
+| `fat 50us` | 473, 468, 458 | 522, 508, 510 | The same: 537, 503, 503 |
+| `bulk 64k`, GB/s | 7.0, 7.0, 5.9 | 7.1, 6.5, 6.9 | |
+| `record-chain`, s | 1.060, 1.069, 1.092 | 0.967, 0.988, 0.954 | |
+
+The gains of `fat` and of the chain are from earlier work in that range. Shards that never pause did nothing for three senders: 1,262, 1,188, 1,134.
 
 ## How near the limit
 
@@ -76,3 +105,12 @@ In `rate 1k` at 598, under the profiler, in CPU-ns for each record, with the ker
 a worker has written are a tenth. No other function has over 4%. So no local change can halve them, and the receiver's one worker would be the limit next.
 One sender needs shards by tag, or one frame and one confirmation for a whole bundle. The nearest smaller step is an operation whose engine part the worker never
 constructs or destroys, so that three of its six lines stay with the engine.
+
+**With three senders, the senders are now the limit.** Each one's engine is 96% busy, and half of that is its copy, the checksum and the kernel's copy. They get no bundles, since a split
+receiver takes none. Bundles inside shards are what is left.
+
+**`fat 150us`** has 220 on 3.3 to 3.5 cores here, against a target of 225 on under 3. Workers take most turns. In their profile, the largest single cost outside tasks is waking the neighbours, at
+1.1% of the samples. Taking jobs has 0.9%, the three copies 1.2%, `Lookahead` 0.7%, and taking operations from the pool 0.4%.
+
+**`fat tiles`** has 160 to 170 against 195. Of the movers' samples, 33% are the kernel's two copies, 16% checksums and 16% waking and switching, as [before](tiles-on-a-fat-rank.md#how-near-the-limit).
+Nothing here aimed at `bulk`, at the cores that tiles cost, or at spreading gets and receives from any source.
