@@ -10,6 +10,7 @@
 #include "protocol/base/incarnation.hpp"
 #include "protocol/messaging/flows.hpp"
 #include "protocol/session/express_lane.hpp"
+#include "protocol/session/overflow_trial.hpp"
 #include "protocol/session/pacer.hpp"
 #include "protocol/session/sequencer.hpp"
 #include "protocol/session/stream_stall.hpp"
@@ -75,6 +76,7 @@ struct Link : Connection {
   Time held_until = never;  ///< While confirmations wait for a ride.
   TailProbe tail_probe;
   Pacer pacer;
+  OverflowTrial overflow_trial;
 
   ListHook linked;
   ListHook active;

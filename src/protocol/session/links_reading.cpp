@@ -42,7 +42,12 @@ Pacer::Path path_to(const Peer& peer) {
 void set_pace(Peer& peer, Time now) {
   Pacer& pacer = peer.link->pacer;
   peer.out.pace = pacer.handle_answer(peer.out.usual_limit(), path_to(peer), now);
-  if (pacer.stays_full(now)) peer.out.overflows = true;
+  peer.out.overflows =
+      peer.link->overflow_trial.review({.at = now,
+                                        .confirmed_bytes = peer.counters().bytes_sent,
+                                        .is_full = pacer.is_filling(),
+                                        .stays_full = pacer.stays_full(now),
+                                        .overflows = peer.out.overflows});
 }
 
 }  // namespace

@@ -56,7 +56,9 @@ class Pacer {
     return std::max<std::uint32_t>(limit * change, FrameWindow::narrowest);
   }
 
-  /// Whether the connection itself has been the limit for longer than a burst lasts.
+  /// Whether the connection itself is the limit.
+  [[nodiscard]] bool is_filling() const { return full_since_ != never; }
+  /// Whether it has been so for longer than a burst lasts.
   [[nodiscard]] bool stays_full(Time now) const {
     return is_full_ && full_since_ <= now - longest_burst;
   }
