@@ -11,6 +11,7 @@
 #include "memory/guarded.hpp"
 #include "net/hand_out.hpp"
 #include "net/progress_thread.hpp"
+#include "net/stepping_aside.hpp"
 
 namespace landfall::net {
 
@@ -426,8 +427,10 @@ void ControlLoop::post_routine(Operation& operation) {
   const bool may_need_core =
       is_urgent || (shard != nullptr ? !shard->is_pausing(operation.posted_at)
                                      : may_wait_for_this_core(operation.posted_at));
-  const absl::Cleanup prompt = [may_need_core, now = operation.posted_at] {
-    if (may_need_core) prompt_rescheduling(now);
+  const absl::Cleanup prompt = [this, may_need_core, is_routine = !is_urgent && shard == nullptr,
+                                now = operation.posted_at] {
+    if (!may_need_core) return;
+    is_routine&& is_grouping_ && !is_pinned_ ? step_aside(now) : prompt_rescheduling(now);
   };
   if (operation.is_inner || operation.at_once || !operation.needs_a_worker || is_own_thread())
     hand_offs_->note_work_without_workers(operation.posted_at);
@@ -467,6 +470,15 @@ void ControlLoop::post_receive(Operation& receive, bool is_for_a_shard) {
 bool ControlLoop::may_wait_for_this_core(protocol::Time now) const {
   return !mailbox_.is_pausing(now) &&
          (!is_pinned_ || std::cmp_equal(sched_getcpu(), crowding_.control_core()));
+}
+
+/// Between two pauses, the control thread stays on its core. If the caller runs there, it waits.
+void ControlLoop::step_aside(protocol::Time now) {
+  thread_local SteppingAside stepping_aside;
+  if (!std::cmp_equal(sched_getcpu(), crowding_.control_core()) || is_own_thread()) return;
+  if (mailbox_.is_asleep() || !stepping_aside.is_due(now)) return prompt_rescheduling(now);
+  sched_yield();
+  stepping_aside.note_absence(now, os::ElapsedClock::now());
 }
 
 /// Under a backlog, the engine writes sends in groups. So it does those that its own turn posts.
