@@ -111,11 +111,11 @@ TEST(CombiningMutex, RunsEachSectionOnceThoughItsHoldersStall) {
 
 TEST(NextTasks, HoldOnlyALittleWorkAndNoLongTask) {
   EXPECT_FALSE(NextTasks(4).has_room_for(150));
-  EXPECT_FALSE(NextTasks(24).has_room_for(1'000));
+  EXPECT_FALSE(NextTasks(24).has_room_for(2'000));
   NextTasks next(24);
   BlockIndex added = 0;
   while (next.has_room_for(150)) next.add(added++, 150);
-  EXPECT_EQ(added, 24 * 96 / 150);
+  EXPECT_EQ(added, 24 * 256 / 150);
   for (BlockIndex task = 0; task < 1'000; ++task) {
     ASSERT_EQ(next.take(), task);
     ASSERT_TRUE(next.has_room_for(150));

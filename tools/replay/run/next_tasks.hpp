@@ -13,12 +13,14 @@ namespace landfall::replay {
 /// Short tasks that have been chosen ahead, so that workers take them without the runner's lock.
 ///
 /// A more urgent task that becomes ready waits behind them. So they are only as much work as the
-/// workers do in 4 us for each of them, and in 200 us at most. A small rank, or one with long
-/// tasks, chooses each task when a worker is free for it.
+/// workers do in as many microseconds as the square of their number, and in 256 at most. The more
+/// workers there are, the more would wait for a holder of the lock that has lost its core. A small
+/// rank, or one with long tasks, chooses each task when a worker is free for it.
 class NextTasks {
  public:
   explicit NextTasks(std::uint64_t workers)
-      : most_work_us_(workers * std::min<std::uint64_t>(4 * workers, 200)), ring_(8 * workers) {}
+      : most_work_us_(workers * std::min<std::uint64_t>(workers * workers, 256)),
+        ring_(8 * workers) {}
 
   /// Any thread. The oldest.
   std::optional<BlockIndex> take() {
