@@ -10,7 +10,7 @@
 namespace landfall::replay {
 namespace {
 
-constexpr std::uint32_t most_woken_at_once = 16;
+constexpr std::uint32_t most_woken_at_once = 2;
 
 thread_local const Scheduler* this_threads_scheduler = nullptr;
 thread_local Batch* running_batch = nullptr;
@@ -138,7 +138,7 @@ void Scheduler::after_this_batch(Job* job) {
   running_batch != nullptr ? running_batch->push(job) : job->run();
 }
 
-/// One thread would take a millisecond to wake hundreds, so those that it has woken carry on.
+/// Each wake-up delays its caller, which has sends to post. So those that it has woken carry on.
 void Scheduler::wake_helpers() {
   if (workers() <= most_woken_at_once || idle_ == 0) return;
   const std::size_t wanted = tasks_ + sleepers_.count();
