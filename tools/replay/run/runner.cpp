@@ -372,10 +372,13 @@ void Runner::post(Scheduler::Caller caller) {
       if ((part_.sends[send.index].priority == urgent_priority) == are_urgent) post_send(send);
     }
   };
-  // Each of the others may take a system call, and lose this thread its core.
+  // A block has further to go than a task. But each send may take a system call.
+  constexpr std::size_t most_sends_before_tasks = 8;
+  const bool are_few = actions.sends.size() <= most_sends_before_tasks;
   post_sends(true);
+  if (are_few) post_sends(false);
   scheduler_.add_tasks(*this, actions.ready_tasks, caller);
-  post_sends(false);
+  if (!are_few) post_sends(false);
   for (const BlockIndex incoming : actions.receives) post_receive(incoming);
 }
 
