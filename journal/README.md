@@ -143,6 +143,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [The main job's other targets: urgent records, shipped queues and `malloc`](the-main-jobs-other-targets.md)
 - [Where a solver's step waits](where-a-solver-waits.md)
 - [A solver's bursts](solvers-bursts.md)
+- [The control thread's share of a core, and what else the graphs waited for](the-control-threads-share.md)
 - [The main job on 512 machines](on-512-machines.md)
 - [Where the time goes](where-the-time-goes.md)
 - [What faults cost on separate machines](faults-on-machines.md)

@@ -90,3 +90,45 @@ The third run had `landfall agent --restart` on each machine, with no ssh, and a
 work resumed after 3.5 s, of which 1.1 were reading. One link went silent by itself, and got a detour. The digest was right. The agents' exit statuses were not recorded.
 
 As the job ended, some ranks logged peers that had finished as lost, and one said that it was interrupted. That came after the report, and is only misleading.
+
+## A minute on one host
+
+4.4 million tasks on **8 ranks of 4 cores,** with links shaped to 10 Gbit/s, on one virtual machine of 32 EPYC cores. Each ran once, and gave the digest `1966bb6b1c7dff42`. *Before* has none of
+[the changes to the runner and the control thread](the-control-threads-share.md). *After* has them, and two that were not kept. **Its host was starved:** its cores waited 194 s for the hypervisor, against 0.6. So the columns do not compare the versions, and the first is the picture.
+
+```sh
+landfall generate seismic --ranks 8 --tasks 4400000 --seed 1 > graph.csv
+landfall replay graph.csv --cores 4 --link 10gbit --breakdown FILE
+```
+
+| | Before | After, starved |
+|---|---|---|
+| **Time, s** | **50.4** | **57.1** |
+| **The limit, s:** the hub's work over its 4 cores | **40.1** | **40.1** |
+| That with bare TCP, scaled from the floor of `seismic-8x4-long` | About 46 | |
+| **Phases, s:** half of the ranks, 90%, the last | | |
+| Read and joined, from the launch | 0.18, 0.18, 0.18 | 0.21, 0.22, 0.22 |
+| Memory warmed, from the launch | 6.4, 6.6, 6.6 | 6.6, 9.7, 9.7 |
+| A quarter of the tasks | 12.6, 12.6, 12.6 | 16.8, 16.8, 16.8 |
+| Half | 25.2, 25.2, 25.2 | 29.5, 29.5, 29.5 |
+| Three quarters | 37.7, 37.7, 37.7 | 42.8, 42.8, 42.8 |
+| All | 50.4, 50.4, 50.4 | 57.1, 57.1, 57.1 |
+| The long tail | 0 | 0 |
+| **One transfer, ms:** typical, slowest 1% | | |
+| A record | 0.36, 2.5 | 0.44, 4.8 |
+| A tile | 3.6, 138 | 3.8, 195 |
+| **The workers' time, until 90% were done** | | |
+| In a task | 47.4% | 45.2% |
+| Posting, callbacks and waking | 15.1% | 16.8% |
+| Waiting for a block that another rank had not made yet | 11.0% | 12.3% |
+| Waiting for a record on its way | 26.4% | 25.6% |
+| Waiting for a tile, or for an own task | 0.1% | 0.1% |
+| Finished | 0% | 0% |
+| **The hub's cores** | | |
+| The tasks' work | 79.6% | 70.3% |
+| Taken from a task, by Landfall's progress threads (14.9% in both) and by the host | 15.1% | 17.0% |
+| Posting, callbacks and waking | 4.9% | 7.6% |
+| Waiting | 0.3% | 5.1% |
+| **Why the last were last** | All end within 5 ms of the hub, which has twice the work | The same |
+
+The hub never waits, and the other ranks wait for it. So the 10 s over the limit are its CPU: 7.5 s for the progress threads, of which about half is the kernel's TCP and the emulated link, and 2.5 s for posts, callbacks and the runner.
