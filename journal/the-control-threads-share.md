@@ -29,7 +29,7 @@ There are three causes.
    [had been rejected](cost-of-a-record.md) for what it gives to a third thread. It is now made only on that thread's core, while it groups and is due, on a rank of eight cores or more, and it rests after a long absence.
    The timed form had no rest and did not ask for grouping. The kept form cut the thread's waits by 40% on the starved host.
 2. **It takes the core of a worker that holds the runner's lock,** and fifteen others stop. Tasks that are chosen ahead bridge that. The kept 0.256 ms is also how long an urgent task may wait behind them. Ranks of four cores are as before.
-3. **In some runs the movers wake ten times as often, and that is not mended.** On the starved host, the two such runs were those in which trials had gone to 8 or 16 flows, which divide one wire limit.
+3. **In some runs the movers wake ten times as often, and that is not mended.** On the starved host, the two worst such runs were those in which trials had gone to 8 or 16 flows, which divide one wire limit.
    One mover probably gains by keeping to fewer. [Sets of two flows](patches/callback-tray-and-two-flows.patch) under a backlog could not be judged there, and may cost `fat --case tiles`. Try that first.
 
 ## Waking workers
@@ -69,7 +69,7 @@ CPU-ms of the long graph's hub in one profile, which with a busy host slowed it 
 ## A dot product behind records
 
 It had taken 1.4 ms, and then 4.6. I expected the window of records. The cause was [the overflow](windows-of-records.md#a-cap-on-each-flow), which takes a full link for a capped flow: with it off, the probe gave 1.4 and 1.5 ms
-against 2.8 to 9.7. It also cut one direction's rate to 0.3 to 0.6 of the link. An overflow must now beat the connection's rate by 1.4 within 150 ms, or it ends and rests for 4 to 64 s.
+against 2.8 to 9.7. It also often left one direction under half of the link. An overflow must now beat the connection's rate by 1.4 within 150 ms, or it ends and rests for 4 to 64 s.
 
 On four cores of a crowded host, a second into the stream, eight runs gave 1.1, 1.6, 1.9, 2.3, 2.5, 2.9, 3.7 and 7.1 ms. I did not trace the slow ones. **The probe itself measures 0.3 s into the stream,** while the trial's bundles still
 drain, and gave 4.1 and 5.4. Capped flows kept 0.88 in their first 96 MiB. A limit on the bytes in bundles would shorten the trial.
@@ -86,7 +86,7 @@ One run each on those crowded cores.
 | Capped flows; a late channel | Pass | 0.89 or more; flat | Met |
 | A dot product | Passes | See above | 2 ms: **missed** during a trial. Otherwise about 1 ms is the narrowest window's queue, which has 2.1 ms of the link for both ways |
 | Gets of 4 and 8 KiB on loopback | Passes, at its limit of 2 | 1.7 and 1.6 times: 13 us a get against 7.7 | 1.3: **missed**, and not worked on. The excess is [allocations and a copy](waits-of-sums-and-gets.md#small-gets) |
-| A burst of 4,000 records | Has no verdict | A p99 of 24 ms, and 20 with the switches, on the starved host | 7.6: **missed**, and not worked on. [7 ms](windows-of-records.md#a-late-answer-is-not-always-a-queue) are one thread's writes. The rest has not been traced on a quiet host |
+| A burst of 4,000 records | Has no verdict | A p99 of 24 ms, and 20 with the switches, in the second series | 7.6: **missed**, and not worked on. [7 ms](windows-of-records.md#a-late-answer-is-not-always-a-queue) are one thread's writes. The rest has not been traced on a quiet host |
 
 Racks were not run. Chains, `sweep`, `link-out` and `tiled-cholesky` were not worked on. Their accounts are still those of [hops](cheap-hops.md), [solvers](solvers-bursts.md#what-is-left),
 [the link](order-on-the-link.md#what-stands-between) and [tiles](walking-the-paths-of-tiles.md#the-critical-paths).

@@ -131,4 +131,4 @@ landfall replay graph.csv --cores 4 --link 10gbit --breakdown FILE
 | Waiting | 0.3% | 5.1% |
 | **Why the last were last** | All end within 5 ms of the hub, which has twice the work | The same |
 
-The hub never waits, and the other ranks wait for it. So the 10 s over the limit are its CPU: 7.5 s for the progress threads, of which about half is the kernel's TCP and the emulated link, and 2.5 s for posts, callbacks and the runner.
+The hub never waits, and the other ranks wait for it. So the 10 s over the limit are its CPU: 7.5 s for the progress threads, of which three fifths are in the kernel, and 2.5 s for posts, callbacks and the runner.

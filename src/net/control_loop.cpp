@@ -430,7 +430,7 @@ void ControlLoop::post_routine(Operation& operation) {
   const absl::Cleanup prompt = [this, may_need_core, is_routine = !is_urgent && shard == nullptr,
                                 now = operation.posted_at] {
     if (!may_need_core) return;
-    is_routine&& is_grouping_ && !is_pinned_ ? step_aside(now) : prompt_rescheduling(now);
+    is_routine&& may_need_most_of_a_core() ? step_aside(now) : prompt_rescheduling(now);
   };
   if (operation.is_inner || operation.at_once || !operation.needs_a_worker || is_own_thread())
     hand_offs_->note_work_without_workers(operation.posted_at);
@@ -470,6 +470,12 @@ void ControlLoop::post_receive(Operation& receive, bool is_for_a_shard) {
 bool ControlLoop::may_wait_for_this_core(protocol::Time now) const {
   return !mailbox_.is_pausing(now) &&
          (!is_pinned_ || std::cmp_equal(sched_getcpu(), crowding_.control_core()));
+}
+
+/// The workers of a smaller rank do not make so many records.
+bool ControlLoop::may_need_most_of_a_core() const {
+  constexpr unsigned fewest_cores = 8;
+  return is_grouping_ && !is_pinned_ && cores_ >= fewest_cores;
 }
 
 /// Between two pauses, the control thread stays on its core. If the caller runs there, it waits.

@@ -178,6 +178,7 @@ class ControlLoop final : public protocol::EngineHost {
   void post_command(Job* job);
   Job* bind(Command& command);
   [[nodiscard]] bool may_wait_for_this_core(protocol::Time now) const;
+  [[nodiscard]] bool may_need_most_of_a_core() const;
   void step_aside(protocol::Time now);
   [[nodiscard]] bool may_write_itself(const protocol::Operation& send) const;
   void gather(protocol::Duration last_sleep, std::size_t sockets);
