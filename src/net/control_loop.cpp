@@ -430,7 +430,8 @@ void ControlLoop::post_routine(Operation& operation) {
   const absl::Cleanup prompt = [this, may_need_core, is_routine = !is_urgent && shard == nullptr,
                                 now = operation.posted_at] {
     if (!may_need_core) return;
-    is_routine&& may_need_most_of_a_core() ? step_aside(now) : prompt_rescheduling(now);
+    if (is_routine && may_need_most_of_a_core()) return step_aside(now);
+    prompt_rescheduling(now);
   };
   if (operation.is_inner || operation.at_once || !operation.needs_a_worker || is_own_thread())
     hand_offs_->note_work_without_workers(operation.posted_at);
