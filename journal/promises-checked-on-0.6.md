@@ -55,7 +55,8 @@ off, rebooted, frozen and cut off, half of the time the supervisor's, and return
 |---|---|---|---|---|
 | Under agents, seeds 8 to 30 | 23 of 23 | 866,815 | 243 | 11.8 s |
 | Under keepers, seeds 1 to 12 | 11 of 12, and the other was the test's own race | 114,940 | 70 | 10.9 s |
-| history with shards and an urgent channel, seeds 1 to 12 | 11 of 12 | 4.1 million | | |
+| history with shards and an urgent channel, seeds 1 to 15 | 14 of 15 | 4.7 million | | |
+| Both kinds of campaign again at 2eadea16, seeds 8 to 19 | 24 of 24 | | | |
 
 No run showed a wrong answer, a lost save or a false status.
 
@@ -82,6 +83,20 @@ All 21 were caught, with these reservations:
 - `other_view` was missed in a drain, and caught in a growth. It lies only on rank 1 about rank 2 in view 2, and that drain probably took one of them.
 - `no_fence` was caught only by its side effects, that a replacement failed to join and an old process was not told. So the rule
   against an old incarnation's messages has been seen to fail only on a planted record.
+
+## All of tests/scenarios
+
+The 183 older scenarios ran on four cores of a busy host, at first four at a time, and on several commits. So this is no clean run.
+
+| Outcome | Scenarios |
+|---|---|
+| Held at the first try | 158 |
+| Failed on crowded cores, by a deadline, a rate or a lost peer, and held when repeated with more room. Only `old_frames_arrive_after_quick_restarts` failed otherwise: "the newest does not communicate". None was traced further | 13 |
+| Failed on crowded cores, and was not repeated: `a_full_budget_drains_backwards.both_ways`, `the_seismic_graph_outlives_dying_links` | 2 |
+| `tiles_get_their_share_of_a_link.at_the_sender` got 0.25 Gbit/s beside a socket's 0.97, which is a known issue | 1 |
+| `records_stay_prompt_while_a_quarter_dies` never held. Twice it ran out of time on four cores. On eight busy ones a record took 2.3 s and an error 14.2 s, while progress threads waited for a core 43 to 78% of the time | 1 |
+| `two_hosts_and_then_rank_zero.with_agents` resumed in 12.4 s where it allows 12, on eight busy cores | 1 |
+| Not run: its `without_agents`, `no_old_error_follows_readmitted`, `cold_buffers`, `every_rank_calls_every_other.1000_ranks`, `ranks_are_starved_of_cpu.*` | 7 |
 
 ## Not covered by any record
 
