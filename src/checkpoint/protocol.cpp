@@ -305,7 +305,7 @@ Protocol::Outlook Protocol::agree_on_outlook() {
   if (any[0] == 0) return all;
   std::vector<Rank> leaving = group_->unite(own.leaving);
   // Members that have heard of different plans may name all between them.
-  if (leaving.size() == view.members().size()) return all;
+  if (leaving.size() == view.members().size() && leaving.size() > 1) return all;
   all.is_change_due = true;
   all.leaving = std::move(leaving);
   return all;
@@ -387,7 +387,9 @@ Protocol::Outlook Protocol::save_in_memory(Save& save) {
   });
   parts_.note_planned(*group_, plan);
   Outlook outlook = agree_on_outlook();
-  keep_on_two_hosts(plan.label, captured, outlook.leaving);
+  // An only member that leaves has nobody to give its copy to, and ends the job.
+  const bool is_alone = group_->view().members().size() == 1;
+  keep_on_two_hosts(plan.label, captured, is_alone ? std::vector<Rank>() : outlook.leaving);
   written_ = {plan.label, background_
                               ? note_of(two_levels_note, TwoLevels{plan.label, status.standing})
                               : note_of(saved_note, plan.label)};

@@ -30,7 +30,7 @@ void Job::follow_plan(const Entry& entry) {
         member.generation != roster_[rank].generation || member.is_vacancy() != has_finished_[rank])
       continue;
     const Plan::Item* const item = plan_.find(rank);
-    const bool was_vital = item != nullptr && item->step == Plan::Step::vital;
+    const bool was_vital = item != nullptr && Plan::is_vital(item->step);
     plan_.follow(entry, member);
     if (entry.number != static_cast<std::uint64_t>(Plan::Step::applied)) continue;
     is_view_spent_ = true;
@@ -46,12 +46,14 @@ void Job::follow_plan(const Entry& entry) {
 
 std::vector<Plan::Item> Job::notice() const {
   if (plan_.items().empty() || is_done()) return {};
-  return plan_.due(holders().size());
+  // Beside a view's only member, those that have yet to enter a view keep no copies.
+  const std::vector<wire::Member> all = holders();
+  const auto is_at_work = [this](const wire::Member& each) { return is_in_view(each); };
+  return plan_.due(std::ranges::count_if(all, is_at_work) == 1 ? 1 : all.size());
 }
 
 bool Job::may_end_by_departures() const {
-  if (!missed_.empty() ||
-      std::ranges::count(plan_.items(), Plan::Step::vital, &Plan::Item::step) > 0)
+  if (!missed_.empty() || std::ranges::any_of(plan_.items(), Plan::is_vital, &Plan::Item::step))
     return true;
   // Once half leave, the rest may be about to follow.
   const std::size_t leavers = std::ranges::count_if(

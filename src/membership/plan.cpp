@@ -30,7 +30,7 @@ Entry Plan::entry_for(std::vector<wire::Member> members, Step step, Deadline dea
 
 void Plan::follow(const Entry& entry, const wire::Member& member) {
   const Item* const known = find(member.rank);
-  if (entry.number > static_cast<std::uint64_t>(Step::vital) ||
+  if (entry.number > static_cast<std::uint64_t>(Step::last) ||
       (known != nullptr && known->step == Step::applied))
     return;
   const Item item{member, static_cast<Step>(entry.number), deadline_in(entry)};
@@ -58,7 +58,9 @@ std::vector<Plan::Item> Plan::due(std::size_t holders) const {
   std::size_t leavers = 0;
   for (const Item& item : items_) {
     if (!is_due(item.step) || unready.contains(item.deadline)) continue;
-    if (item.member.is_vacancy() || ++leavers <= holders / 2) due.push_back(item);
+    if (item.member.is_vacancy() || ++leavers <= holders / 2 ||
+        (item.step == Step::last && holders == 1))
+      due.push_back(item);
   }
   return due;
 }

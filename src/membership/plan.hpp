@@ -22,6 +22,7 @@ class Plan {
     withdrawn,  ///< It is off the plan.
     applied,    ///< A process must leave now, and a vacancy is open. Nothing takes that back.
     vital,      ///< As `due`, but the job is not sure to go on without the process.
+    last,       ///< As `vital`, and the job ends with it. So even the only holder may leave.
   };
 
   struct Item {
@@ -30,7 +31,8 @@ class Plan {
     Deadline deadline = Deadline::max();
   };
 
-  static bool is_due(Step step) { return step == Step::due || step == Step::vital; }
+  static bool is_vital(Step step) { return step == Step::vital || step == Step::last; }
+  static bool is_due(Step step) { return step == Step::due || is_vital(step); }
   static Entry entry_for(std::vector<wire::Member> members, Step step,
                          Deadline deadline = Deadline::max());
 

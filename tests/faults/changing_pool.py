@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 import time
+import uuid
 from collections.abc import Callable, Iterable
 from itertools import pairwise
 from pathlib import Path
@@ -105,6 +106,13 @@ def tell_to_end(host: int) -> None:
 
 def refuse_logins(host: int) -> None:
     os.kill(min(pids(host)), signal.SIGKILL)  # The sshd that listens.
+
+
+def take_logins_in_a_new_boot(host: int) -> None:
+    """After `refuse_logins`."""
+    Path("boot_id").write_text(f"{uuid.uuid4()}\n")
+    sh(f"""ip netns exec h{host} sh -ec 'mount --bind boot_id /proc/sys/kernel/random/boot_id
+               exec /usr/sbin/sshd -E {folder}/sshd{host} -f {folder}/sshd{host}.conf'""")
 
 
 def step_in_the_folder() -> int:

@@ -6,6 +6,8 @@
 #include <sys/un.h>
 
 #include <csignal>
+#include <cstdio>
+#include <fstream>
 #include <list>
 #include <thread>
 
@@ -67,6 +69,12 @@ os::Descriptor succeed_earlier_agent(const AgentSetup& setup) {
 
 /// An agent has founded a job, and then finds that the job exists already.
 struct FoundedInVain {};
+
+std::string own_boot() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id.empty() ? "unknown" : id;
+}
 
 class Agent {
  public:
@@ -197,8 +205,8 @@ class Agent {
     if (link_.carrier()) link_.carrier()->close();
     link_ = {};
     is_welcome_in_term_ = false;
-    if (notice_ends_at_) link_.send({Kind::notice});
-    if (is_leaving_) link_.send({Kind::leaving});
+    if (notice_ends_at_) send_farewell(Kind::notice);
+    if (is_leaving_) send_farewell(Kind::leaving);
     if (has_resigned_) link_.send({Kind::resigned});
     ranks_.retell();
   }
@@ -312,15 +320,18 @@ class Agent {
     if (number == SIGCHLD || number == SIGTSTP || (number == SIGHUP && setup_.attempt > 0)) return;
     if (supervisor() != nullptr && (number == SIGUSR1 || number == SIGUSR2))
       return void(::kill(supervisor()->pid(), number));
+    if (number == SIGTERM) doomed_boot_ = own_boot();
     if (number == SIGTERM && may_be_drained()) {
       notice_ends_at_ = Clock::now() + time_to_drain_itself;
-      link_.send({Kind::notice});
+      send_farewell(Kind::notice);
     } else if (number == SIGHUP || number == SIGINT || number == SIGQUIT || number == SIGTERM) {
       leave(number);
     } else {
       pass_on(number);
     }
   }
+
+  void send_farewell(Kind kind) { link_.send({.kind = kind, .text = doomed_boot_}); }
 
   void pass_on(int number) {
     if (!witness_ || !witness_->has_got(number)) ranks_.signal(number);
@@ -335,7 +346,7 @@ class Agent {
     pass_on(number);
     notice_ends_at_.reset();
     is_leaving_ = true;
-    link_.send({Kind::leaving});
+    send_farewell(Kind::leaving);
     ranks_.refuse_more(number);
     if (setup_.is_task) return;  // Slurm decides how long the rank has.
     if (std::exchange(leaves_for_, number) != 0) {
@@ -445,6 +456,7 @@ class Agent {
   bool is_welcome_ = false;
   bool is_leaving_ = false;
   std::optional<Clock::time_point> notice_ends_at_;
+  std::string doomed_boot_;  ///< Once it has had SIGTERM.
   std::string problem_ = "no call has ended";
   int leaves_for_ = 0;  ///< The signal that has told it to.
   std::optional<int> status_;
@@ -487,6 +499,10 @@ void serve_launcher() {
   const auto carrier = std::make_shared<Carrier>(copy_of(STDIN_FILENO), copy_of(STDOUT_FILENO));
   const AgentSetup setup = receive_setup(*carrier);
   if (setup.errand != AgentSetup::Errand::run_ranks) return attend_to_detached(setup, *carrier);
+  if (!setup.doomed_boot.empty() && setup.doomed_boot == own_boot()) {
+    std::fputs("landfall: this host has been told to end, and has not rebooted since\n", stderr);
+    std::_Exit(no_connection);  // As for a host that is down, which is tried again.
+  }
   checked(::chdir(setup.folder.c_str()), ("enter the working folder " + setup.folder).c_str());
   Agent(setup, setup.is_direct ? carrier : nullptr).run();
   say_goodbye();

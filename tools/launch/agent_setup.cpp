@@ -13,8 +13,9 @@ namespace landfall::launch {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentSetup, errand, job_dir, record, command, folder, variables,
                                    secret, hosts, job_id, supervisor, port, patience, slow_after_ms,
-                                   place, attempt, launch, is_direct, is_task, remote_start,
-                                   program, logins, names, agents_port, keeper_port, printed)
+                                   place, attempt, launch, doomed_boot, is_direct, is_task,
+                                   remote_start, program, logins, names, agents_port, keeper_port,
+                                   printed)
 
 namespace {
 

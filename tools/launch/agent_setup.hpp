@@ -35,6 +35,8 @@ struct AgentSetup {
   std::uint32_t place = 0;    ///< Which of the job's agents this is.
   std::uint32_t attempt = 0;  ///< Counts those that the launcher has started in that place.
   std::uint64_t launch = 0;   ///< 0 if the supervisor is yet to name it.
+  /// The agent does not start if its host is still in this boot, in which another has had SIGTERM.
+  std::string doomed_boot;
   /// Whether its standard streams lead to the supervisor.
   bool is_direct = false;
   /// A task of Slurm has one rank at a time, which shares its streams and gets the same signals.
@@ -109,6 +111,8 @@ std::chrono::seconds patience_with_silence();
 /// After SIGTERM, an agent keeps the signal from its ranks for so long at most, while the job makes
 /// way. The shortest notice that a cloud gives is 30 s.
 inline constexpr std::chrono::seconds time_to_drain_itself{25};
+/// A host that a cloud has reclaimed may take logins for so long after its notice.
+inline constexpr std::chrono::minutes time_to_be_switched_off{3};
 /// Both ends send a pulse so often.
 inline constexpr std::chrono::seconds pulse_period{1};
 /// An agent that has heard nothing for so long looks for another carrier.

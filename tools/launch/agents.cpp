@@ -139,6 +139,9 @@ void Agents::start_from_here(Place place) {
   own.place = place;
   own.attempt = ++seats_[place].attempt;
   own.is_direct = true;
+  const auto doom = dooms_.find(place);
+  if (doom != dooms_.end() && std::chrono::system_clock::now() < doom->second.until)
+    own.doomed_boot = doom->second.boot;
   seats_[place].start = std::make_unique<RemoteStart>(own, poller_, place, plan_.registry);
 }
 
@@ -165,6 +168,7 @@ Office Agents::office() const {
 
 void Agents::recall_places(const Notebook& kept) {
   kept.get("added places", added_);
+  kept.get("dooms", dooms_);
   for (const auto& [place, added] : added_) make_room(place, added);
 }
 
@@ -181,6 +185,7 @@ void Agents::recall(const Notebook& kept) {
 
 void Agents::remember(Notebook& notebook) {
   notebook.put("added places", added_);
+  notebook.put("dooms", dooms_);
   for (Place place = 0; place < seats_.size(); ++place) {
     Seat& seat = seats_[place];
     const Hello hello = seat.hello.value_or(Hello{});

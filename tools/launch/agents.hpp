@@ -74,6 +74,13 @@ class Agents {
   /// Starts an agent there or begins to wait for one, unless it has one. Throws if that fails.
   /// A host that `may_reboot` is tried again and again, for as long as a `join` would wait.
   void summon(Place place, bool may_reboot);
+  /// Its agent has had SIGTERM, so no other is started there in that boot, until the host should
+  /// long have been switched off. One that the user starts is welcome.
+  void doom(Place place, const std::string& boot) {
+    dooms_[place] = {boot, std::chrono::system_clock::now() + time_to_be_switched_off};
+  }
+  void reprieve(Place place) { dooms_.erase(place); }
+  void reprieve_all() { dooms_.clear(); }
   /// It is dropped if the place has no agent, and awaits none.
   void send(Place place, const Message& message);
   void send_to_all(const Message& message);
@@ -143,6 +150,13 @@ class Agents {
     std::size_t releasable = 0;
   };
 
+  struct Doom {
+    std::string boot{};
+    std::chrono::system_clock::time_point until{};
+
+    static auto fields(auto& m) { return std::tie(m.boot, m.until); }
+  };
+
   struct AddedPlace {
     std::string name{};
     std::optional<std::string> login{};
@@ -182,6 +196,7 @@ class Agents {
   Poller poller_;
   std::vector<Seat> seats_;
   std::map<Place, AddedPlace> added_;
+  std::map<Place, Doom> dooms_;
   std::map<std::uint64_t, Caller> callers_;  ///< Their keys follow those of the places.
   std::uint64_t next_key_ = std::uint64_t{1} << 32;
   std::optional<Process> step_;

@@ -52,12 +52,13 @@ struct Message {
     stopped,    ///< `number` is that of `Ranks::stop_of` plus one, or 0 if the process runs again.
     ended,      ///< `number` is the exit code, `stream` the signal, and the text has its notes.
     unreached,  ///< The command for `start_agent` has ended.
-    notice,     ///< The agent has had SIGTERM, and waits for the job to make way.
-    leaving,    ///< The agent has been told to end, and starts no more processes.
-    recorded,   ///< The text is its ledger's `Position`.
-    copied,     ///< The answer. A file that was stored now has `number` bytes.
-    resigned,   ///< It votes no more.
-    work,       ///< The text is that process's `wire::Work` since the last.
+    notice,    ///< The agent has had SIGTERM, and waits for the job to make way. It names its boot.
+    leaving,   ///< The agent has been told to end, and starts no more. After SIGTERM it names its
+               ///< boot.
+    recorded,  ///< The text is its ledger's `Position`.
+    copied,    ///< The answer. A file that was stored now has `number` bytes.
+    resigned,  ///< It votes no more.
+    work,      ///< The text is that process's `wire::Work` since the last.
   };
 
   Kind kind = Kind::pulse;

@@ -15,8 +15,6 @@ using Step = membership::Plan::Step;
 
 constexpr const char* page = "pool";
 constexpr auto pause_between_tries = 5s;
-/// A host that a cloud has reclaimed may take logins for so long after its notice.
-constexpr auto time_to_be_switched_off = 3min;
 
 /// Whether nothing has happened to the rank, and the plan has not been applied to it.
 bool is_as_before(const membership::Job& job, const wire::Member& before) {
@@ -79,19 +77,31 @@ void Pool::drain(std::uint64_t id, std::vector<std::string> hosts, Calendar::tim
 }
 
 void Pool::take_notices(const Scene& scene) {
-  const std::vector<std::string> noticed = ranks_.hosts_with_notice();
-  if (noticed.empty()) return;
-  if (scene.job() == nullptr || scene.roll.live.size() < 2) {
-    for (const std::string& host : noticed) let_go(host, scene);
-    return;
+  // Without views there is no saved work for a restart on a doomed host to put at risk.
+  const auto has_views = [](const Job& stage) { return stage.view().number > 0; };
+  if (std::ranges::none_of(scene.log.history().jobs(), has_views)) {
+    const std::scoped_lock lock(ranks_.agents().mutex());
+    ranks_.agents().reprieve_all();
   }
-  for (const std::string& host : noticed) {
-    const std::uint64_t id = bootstrap::hash_of_stage(host) & ~std::uint64_t{1};
-    if (state_.drains.contains(id)) continue;
-    ranks_.say(fmt::format("{} has been told to end; draining it", host));
-    drain(id, {host}, scene.now + time_to_drain_itself);
-    state_.drains[id].is_forced = true;
+  for (const std::string& host : ranks_.hosts_with_notice()) {
+    if (scene.job() == nullptr) {
+      let_go(host, scene);
+    } else if (force_drain(host, scene)) {
+      ranks_.say(fmt::format("{} has been told to end; draining it", host));
+    }
   }
+  if (!state_.has_given_up || is_closed_ || scene.job() == nullptr) return;
+  for (const wire::Member& holder : scene.job()->holders()) {
+    if (scene.roll.live.contains(holder.rank)) force_drain(ranks_.host_of(holder.rank), scene);
+  }
+}
+
+bool Pool::force_drain(const std::string& host, const Scene& scene) {
+  const std::uint64_t id = bootstrap::hash_of_stage(host) & ~std::uint64_t{1};
+  if (state_.drains.contains(id)) return false;
+  drain(id, {host}, scene.now + time_to_drain_itself);
+  state_.drains[id].is_forced = true;
+  return true;
 }
 
 bool Pool::is_leaving(Rank rank, const Scene& scene) const {
@@ -108,10 +118,18 @@ bool Pool::is_any_leaving(const Scene& scene) const {
 }
 
 const char* Pool::cause_to_close(const Scene& scene) const {
+  if (state_.has_given_up) return "a rank that has left as planned cannot come back";
   const std::size_t live = scene.roll.live.size();
   const std::size_t forced =
       std::ranges::count_if(scene.leavers, [](const auto& each) { return each.second->is_forced; });
   if (2 * forced > live) return "most hosts have been told to end";
+  if (scene.job() != nullptr && forced > 0) {
+    const std::vector<wire::Member> holders = scene.job()->holders();
+    const auto only =
+        holders.size() == 1 ? scene.leavers.find(holders[0].rank) : scene.leavers.end();
+    if (only != scene.leavers.end() && only->second->is_forced)
+      return "the host of the only rank at work has been told to end";
+  }
   // Every successor counts, since closing gives its berth back.
   std::size_t room = state_.successions.size();
   for (const Berth& spare : ranks_.spares().ready()) room += ranks_.is_fit(spare) ? 1 : 0;
@@ -264,6 +282,7 @@ void Pool::plan_departures(const Scene& scene) {
     if (!is_wanted) steps[{Step::withdrawn, Plan::Deadline::max()}].push_back(rank);
   }
   std::int64_t room = room_to_shrink(scene);
+  const bool is_alone = job.holders().size() == 1;
   for (const auto& [rank, drain] : scene.leavers) {
     // A restart that is on its way is drained once it is a member.
     if (rank >= job.size() || !job.is_held(rank) || !job.is_in_view(job.roster()[rank])) continue;
@@ -289,7 +308,8 @@ void Pool::plan_departures(const Scene& scene) {
       step = Step::due;
     }
     const bool is_sure = !state_.is_closing && (state_.successions.contains(rank) || room >= 0);
-    if (step == Step::due && !is_sure) step = Step::vital;
+    if (step == Step::last || (step == Step::due && !is_sure)) step = Step::vital;
+    if (step == Step::vital && state_.is_closing && is_alone) step = Step::last;
     if (item == nullptr || item->step != step || item->deadline != drain->deadline)
       steps[{step, drain->deadline}].push_back(rank);
   }

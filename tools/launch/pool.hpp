@@ -42,6 +42,9 @@ class Pool {
   std::optional<std::string> hand_over(Rank rank);
   /// For a job that begins a new stage without them.
   void drop_successors();
+  /// For a job that cannot go on without a rank that has left as planned. It then closes.
+  void give_up() { state_.has_given_up = true; }
+  [[nodiscard]] bool has_given_up() const { return state_.has_given_up; }
   /// The job cannot outlive the hosts that have been told to end. So it only saves, and then ends.
   [[nodiscard]] bool is_closing() const { return state_.is_closing; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
@@ -86,10 +89,12 @@ class Pool {
     std::map<Rank, Succession> successions{};
     Rank wanted = 0;  ///< Vacant ranks are filled up to so many.
     bool is_closing = false;
+    bool has_given_up = false;
     SlowHosts slow_hosts;
 
     static auto fields(auto& m) {
-      return std::tie(m.drains, m.additions, m.successions, m.wanted, m.is_closing, m.slow_hosts);
+      return std::tie(m.drains, m.additions, m.successions, m.wanted, m.is_closing, m.has_given_up,
+                      m.slow_hosts);
     }
   };
 
@@ -125,6 +130,8 @@ class Pool {
   /// Gives these hosts back by then. `id` names the drain, and is new.
   void drain(std::uint64_t id, std::vector<std::string> hosts, Calendar::time_point deadline);
   void take_notices(const Scene& scene);
+  /// False if the host has such a drain already.
+  bool force_drain(const std::string& host, const Scene& scene);
   /// Whether the plan has been applied to its process.
   [[nodiscard]] bool is_leaving(Rank rank, const Scene& scene) const;
   [[nodiscard]] bool is_any_leaving(const Scene& scene) const;

@@ -162,8 +162,8 @@ void Pool::add(const PoolRequest& request, const std::vector<HostSlot>& slots, c
     const auto is_there = [&](const Berth& berth) { return berth.slot.host == host; };
     count += std::ranges::count_if(spares.ready(), is_there);
     const auto absence = spares.absences().find(host);
-    if (absence == spares.absences().end()) continue;
     ranks_.forget_problem(host);
+    if (absence == spares.absences().end()) continue;
     absence->second.is_whole = true;
     absence->second.until = absence->second.next_try = {};
   }
@@ -222,12 +222,13 @@ std::optional<PoolAnswer> Pool::judge(const Drain& drain, const Scene& scene) {
   const bool is_late =
       scene.now >= drain.deadline + (std::ranges::all_of(ranks, is_dismissed) ? time_to_leave : 0s);
   if (drain.is_forced) {
-    const bool is_in_vain = scene.job() == nullptr || scene.roll.live.size() < 2;
+    const bool is_in_vain = scene.job() == nullptr;
     is_closed_ |=
         state_.is_closing && (is_in_vain || is_late || std::ranges::any_of(ranks, is_dismissed));
     // For lack of any other place, its ranks may be waiting for the host's next agent.
-    const bool has_gone =
-        std::ranges::none_of(ranks, [&](Rank rank) { return ranks_.is_under_notice(rank); });
+    const bool has_gone = !state_.has_given_up && std::ranges::none_of(ranks, [&](Rank rank) {
+      return ranks_.is_under_notice(rank);
+    });
     if (has_gone && !ranks.empty() && !is_closed_)
       return PoolAnswer{Outcome::failed, "its agent has gone, and its ranks have no other host"};
     if (!ranks.empty() && !is_in_vain && !is_late && !is_closed_) return std::nullopt;

@@ -126,7 +126,10 @@ std::string RemoteRanks::problem_of(const std::string& host) {
 
 void RemoteRanks::forget_problem(const std::string& host) {
   const std::scoped_lock lock(agents_.mutex());
-  for (const Place place : places_of(host)) hosts_[place].problem.clear();
+  for (const Place place : places_of(host)) {
+    hosts_[place].problem.clear();
+    agents_.reprieve(place);
+  }
 }
 
 void RemoteRanks::forget_last_agent(Place place) {

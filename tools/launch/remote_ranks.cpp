@@ -325,6 +325,8 @@ void RemoteRanks::take(Place place, const Message& message) {
   if (message.kind == Kind::leaving && !std::exchange(host.is_leaving, true))
     host.left_at = Clock::now();
   host.has_notice |= message.kind == Kind::notice;
+  if ((message.kind == Kind::notice || message.kind == Kind::leaving) && !message.text.empty())
+    agents_.doom(place, message.text);
   if (message.kind == Kind::output && message.stream < printers_.size() && !is_handing_over_)
     print(place, message);
   if (message.kind == Kind::flush) {

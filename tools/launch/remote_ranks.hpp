@@ -85,6 +85,7 @@ class RemoteRanks final : public Ranks {
   void summon(Place place);
   /// Why the host's last agent was lost or did not come, if so.
   std::string problem_of(const std::string& host);
+  /// And any SIGTERM that it has had.
   void forget_problem(const std::string& host);
   /// Gives up an agent without ranks that is silent or has taken its leave. Its host may have been
   /// switched off before that could be seen to go.

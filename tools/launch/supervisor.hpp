@@ -116,6 +116,7 @@ class Supervisor {
   void leave_out(Rank rank);
   bool go_on_without(const Ending& end);
   Remedy recover_from(const Ending& end);
+  Remedy give_up(const Ending& end);
   void handle_exit(Ending end);
 
   Printer errors_{stderr};

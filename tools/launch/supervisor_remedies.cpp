@@ -23,7 +23,8 @@ bool Supervisor::is_resume_joining() const {
 bool Supervisor::can_resume(const std::vector<Ending>& ended) const {
   // A script that has begun other stages would have to know which to run again.
   if (ended.empty() || !is_recovering() || restarts_.left() == 0 ||
-      history().jobs().size() != 1 + resumes_ || live_.size() + left_out_.size() < ranks_.size())
+      (pool_ != nullptr && pool_->is_closing()) || history().jobs().size() != 1 + resumes_ ||
+      live_.size() + left_out_.size() < ranks_.size())
     return false;
   const membership::Job& job = *log_->job();
   const auto is_final = [&](const Ending& end) {
@@ -102,6 +103,19 @@ bool Supervisor::go_on_without(const Ending& end) {
   return true;
 }
 
+/// The others have worked on since a rank left as planned, so they save before the job fails for
+/// lack of it.
+Ending::Remedy Supervisor::give_up(const Ending& end) {
+  const membership::Job* const job = newest_stage();
+  if (pool_ == nullptr || job == nullptr || end.cause == Cause::drained ||
+      !job->has_left_as_planned(end.rank) || job->holders().empty())
+    return Remedy::none;
+  say(end.describe());
+  pool_->give_up();
+  leave_out(end.rank);
+  return Remedy::left_out;
+}
+
 Ending::Remedy Supervisor::recover_from(const Ending& end) {
   const membership::Job* const job = newest_stage();
   const bool is_over =
@@ -113,7 +127,7 @@ Ending::Remedy Supervisor::recover_from(const Ending& end) {
     return Remedy::left_out;
   }
   if (is_beyond_remedy(end, history()) || lacks_a_majority_) return Remedy::none;
-  if (pool_ != nullptr && pool_->is_closing()) return Remedy::none;
+  if (pool_ != nullptr && (pool_->is_closing() || pool_->has_given_up())) return give_up(end);
   if (const auto host = pool_ != nullptr ? pool_->hand_over(end.rank) : std::nullopt) {
     stops_.forget(end.rank);
     say(fmt::format("{}; it goes on at {}", end.describe(), *host));
@@ -129,7 +143,7 @@ Ending::Remedy Supervisor::recover_from(const Ending& end) {
   if (pool_ != nullptr && pool_->fall_back_on_slow_hosts(*log_, {live_, left_out_}) &&
       move(end, is_host_lost))
     return Remedy::restarted;
-  return is_host_lost && restart(end) ? Remedy::restarted : Remedy::none;
+  return is_host_lost && restart(end) ? Remedy::restarted : give_up(end);
 }
 
 void Supervisor::handle_exit(Ending end) {

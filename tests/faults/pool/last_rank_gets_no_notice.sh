@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test. A job with both levels has shrunk to one rank, whose host gets SIGTERM. The folder must get the last step.
 # CONTROL: two ranks are left, and both hosts get it.
-# Known issue: the folder has step
 source "$(dirname "$0")/../harness/ssh.sh"
 on_a_pool <<'END'
 make_pool(4, listed=3)
@@ -15,7 +14,7 @@ for host in left:
     tell_to_end(host)
 expect(lambda: job.poll() is not None, "the job's end", 60)
 step, restored = max(map(int, re.findall(r"took (\d+)", text()))), step_in_the_folder()
-if restored < step:
-    bug(f"the folder has step {restored} and not {step}: {said()}")
+if job.returncode == 0 or restored < step:
+    bug(f"the job gave {job.returncode}, and the folder has step {restored} and not {step}: {said()}")
 holds(f"step {restored} is in the folder")
 END

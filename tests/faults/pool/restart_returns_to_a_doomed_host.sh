@@ -1,8 +1,7 @@
 #!/usr/bin/env bash
 # A model-made test. A job with both levels and only --restart has a host that gets SIGTERM, as from a cloud. That takes logins until it
-# is switched off, two seconds of work later. When the job has failed for lack of it, the folder must have the last save.
+# is switched off, two seconds of work later. When the job has failed for lack of it, the folder must have the last step.
 # CONTROL: it takes no logins.
-# Known issue: the folder has step
 source "$(dirname "$0")/../harness/ssh.sh"
 on_a_pool <<'END'
 make_pool(5, listed=5)
@@ -17,8 +16,8 @@ steps_before = text().count("took")
 expect(lambda: text().count("took") > steps_before + 30 or job.poll() is not None, "more work", 60)
 power_off(3)
 expect(lambda: job.poll() is not None, "the job's end", 60)
-step, restored = max(map(int, re.findall(r"saved (\d+)", text()))), step_in_the_folder()
-if restored < step:
-    bug(f"the folder has step {restored} and not {step}: {said()}")
+step, restored = max(map(int, re.findall(r"took (\d+)", text()))), step_in_the_folder()
+if job.returncode == 0 or restored < step:
+    bug(f"the job gave {job.returncode}, and the folder has step {restored} and not {step}: {said()}")
 holds(f"step {restored} is in the folder")
 END
