@@ -180,7 +180,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [What the fixes of 0.6 cost](cost-of-0.6-fixes.md)
 - [Simulating whole jobs](simulating-whole-jobs.md)
 - [Losing each kind of host, and a sweep of whole jobs](each-kind-of-host.md)
-- [One line to the keeper](one-line-to-the-keeper.md), and [takeover by a majority](takeover-by-a-majority.md)
+- [One line to the keeper](one-line-to-the-keeper.md), [replacements by the keeper's word](replacements-by-the-keepers-word.md), and [takeover by a majority](takeover-by-a-majority.md)
 - [The main job on 64 hosts, through a kill, a pause and a partition](main-job-through-faults.md)
 
 ## The fixes of 0.5

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 /// It outlasts a lost SYN, and the readmissions that follow the end of a cut.
 constexpr Clock::duration patience = 1500ms;
+constexpr std::size_t most_breaks_of_a_rank = 32;
 
 bool is_waiting(const wire::ViewReport& report) {
   return report.is_ready || report.is_settling || report.commit;
@@ -349,7 +350,11 @@ std::optional<Entry> Arbiter::retire_for_breaks(Clock::time_point now) {
   std::vector<Suspicion::Break> breaks;
   for (Rank from = 0; from < job_.size(); ++from) {
     if (!job_.is_held(from)) continue;
-    for (const Rank to : reporters_[from].report.broken.ranks()) breaks.push_back({from, to});
+    // After a cut, all pairs are too many. A culprit still has more than its partners, who name it.
+    const std::vector<Rank> broken = reporters_[from].report.broken.ranks();
+    const std::size_t count = std::min(broken.size(), most_breaks_of_a_rank);
+    for (std::size_t i = 0; i < count; ++i)
+      breaks.push_back({from, broken[(from + i * broken.size() / count) % broken.size()]});
   }
   Entry entry{Entry::Kind::retire, suspicion_.judge(job_, breaks, now, longest_peer_timeout() / 2)};
   return entry.members.empty() ? std::nullopt : std::optional(entry);

@@ -37,17 +37,18 @@ Desk::Seat* Desk::seat_for(const wire::Run& run, Origin origin) {
   }
   if (settings_.is_launchers) origin = Origin::launcher;
   Seat seat{{*job, identity_, origin, settings_.is_own},
-            Arbiter(*job, settings_.min_ranks, settings_.may_finish)};
+            Arbiter(*job, settings_.min_ranks, settings_.may_finish),
+            RollBook(*job)};
   seat.mandate.note_leases_until(settings_.succeeded_at);
   return &seats_.try_emplace(run, std::move(seat)).first->second;
 }
 
-Desk::Seat* Desk::seat_for(const request::Report& report) {
+Desk::Seat* Desk::seat_for(const wire::Run& run, std::uint64_t length, std::uint64_t digest) {
   const auto agrees = [&] {
-    const Job* const job = log_.find(report.sender.run);
-    return job != nullptr && job->transcript().begins_with(report.length, report.digest);
+    const Job* const job = log_.find(run);
+    return job != nullptr && job->transcript().begins_with(length, digest);
   };
-  return agrees() || (log_.refresh() && agrees()) ? seat_for(report.sender.run) : nullptr;
+  return agrees() || (log_.refresh() && agrees()) ? seat_for(run) : nullptr;
 }
 
 Reply Desk::answer(Request request, Clock::time_point now) {
@@ -75,6 +76,12 @@ Reply Desk::take(const request::Census& census, Clock::time_point now) {
   return reply::Standings{seat->mandate.census(now - census.lately_ms * 1ms)};
 }
 
+Reply Desk::take(const request::Roll& question, Clock::time_point now) {
+  Seat* const seat = seat_for(question.sender.run, question.length, question.digest);
+  if (seat == nullptr || !seat->arbiter.job().holds(question.sender)) return reply::Roll{};
+  return seat->roll_book.answer(question, now);
+}
+
 Reply Desk::take(const request::Ends& ends, Clock::time_point) {
   using Kind = request::Ends::Kind;
   log_.refresh();
@@ -87,7 +94,7 @@ Reply Desk::take(const request::Ends& ends, Clock::time_point) {
 
 Reply Desk::take(request::Report report, Clock::time_point now) {
   const wire::Member& sender = report.sender;
-  Seat* const seat = seat_for(report);
+  Seat* const seat = seat_for(sender.run, report.length, report.digest);
   if (seat == nullptr) {
     const Seat* const other = seat_for(sender.run);
     if (other == nullptr) return reply::Mismatch{identity_};
@@ -99,6 +106,7 @@ Reply Desk::take(request::Report report, Clock::time_point now) {
   bool is_pledge = false;
   if (seat->arbiter.job().holds(sender)) {
     strangers_since_.reset();
+    seat->roll_book.take(sender, report.report);
     // The spares of an earlier keeper need a moment to find this one.
     if (!seat->mandate.is_sure()) has_spares_until_ = now + time_for_a_spare;
     is_pledge = watching(seat->mandate, [&] {
@@ -119,7 +127,8 @@ reply::Update Desk::update_for(const request::Report& report, const Seat& seat) 
   reply::Update update{.keeper = identity_,
                        .word = seat.mandate.word(),
                        .following = seat.mandate.following(),
-                       .entries = job.transcript().bytes_from(report.length)};
+                       .entries = job.transcript().bytes_from(report.length),
+                       .joiners = seat.roll_book.joiners()};
   if (seat.arbiter.is_view_over()) update.ended_view = job.view().number;
   if (seat.mandate.is_sure() && seat.arbiter.is_stuck())
     update.word.standing = wire::KeepersWord::Standing::cut_off;
@@ -257,6 +266,7 @@ void Desk::decide(Clock::time_point now) {
   });
   for (auto& each : seats_) {
     Seat& seat = each.second;
+    seat.roll_book.review(now);
     const auto next_entry = [&]() -> std::optional<Entry> {
       seat.mandate.review(now);
       if (auto abort = due_abort(seat)) {

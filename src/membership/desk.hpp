@@ -8,6 +8,7 @@
 #include "membership/log.hpp"
 #include "membership/mandate.hpp"
 #include "membership/messages.hpp"
+#include "membership/roll_book.hpp"
 
 namespace landfall::membership {
 
@@ -57,6 +58,7 @@ class Desk {
   struct Seat {
     Mandate mandate;
     Arbiter arbiter;
+    RollBook roll_book;
   };
 
   /// The entries that one rank is bringing.
@@ -68,7 +70,7 @@ class Desk {
   /// Null unless the log has that job. `origin` counts only for a new seat.
   Seat* seat_for(const wire::Run& run, Mandate::Origin origin = Mandate::Origin::storage);
   /// Null unless the caller's copy is a beginning of this keeper's.
-  Seat* seat_for(const request::Report& report);
+  Seat* seat_for(const wire::Run& run, std::uint64_t length, std::uint64_t digest);
   Reply take(const request::Read& read, Clock::time_point now);
   Reply take(const request::Offer& offer, Clock::time_point now);
   Reply take(request::Report report, Clock::time_point now);
@@ -76,6 +78,7 @@ class Desk {
   Reply take(const request::Inquire& inquiry, Clock::time_point now);
   Reply take(const request::Ends& ends, Clock::time_point now);
   Reply take(const request::Census& census, Clock::time_point now);
+  Reply take(const request::Roll& question, Clock::time_point now);
   /// That is about the line, and so for the switchboard.
   static Reply take(const request::Vigil&, Clock::time_point) { return reply::Receipt{true}; }
   [[nodiscard]] reply::Update update_for(const request::Report& report, const Seat& seat) const;

@@ -98,6 +98,7 @@ Follower::Answer Follower::take(const Reply& answer) {
   age_of_majority_.reset();
   if (update->age_of_majority_ms)
     age_of_majority_ = std::chrono::milliseconds(*update->age_of_majority_ms);
+  joiners_ = update->joiners;
   ended_view_ = std::max(ended_view_, update->ended_view);
   return Answer::taken;
 }

@@ -44,6 +44,8 @@ class Follower {
   [[nodiscard]] const wire::KeepersWord& word() const { return word_; }
   /// How long before that answer a majority was last known to follow the keeper, if it says so.
   [[nodiscard]] std::optional<Clock::duration> age_of_majority() const { return age_of_majority_; }
+  /// See `reply::Update`.
+  [[nodiscard]] const wire::RankSet& joiners() const { return joiners_; }
   /// Whether the keeper waits to hear that its last answer has arrived. It says so once.
   bool take_urge() { return std::exchange(owes_a_report_, false); }
   /// The newest view, if it is settled, and this process is a member and has not been given it yet.
@@ -71,6 +73,7 @@ class Follower {
   std::uint64_t keeper_ = 0;  ///< The one to which this process is pledged.
   wire::KeepersWord word_;
   std::optional<Clock::duration> age_of_majority_;
+  wire::RankSet joiners_;
   bool owes_a_report_ = false;
   bool knows_a_sure_keeper_ = false;
   std::uint64_t backed_ = 0;

@@ -21,6 +21,9 @@ using namespace std::chrono_literals;
 
 /// With the call that follows, it is well within the time after which the keeper misses a rank.
 constexpr auto line_timeout = 400ms;
+/// A keeper that is late for one rank is late for all, and their calls would bury it.
+constexpr auto more_time_for_each_rank = 750us;
+constexpr auto most_time_for_a_crowd = 3s;
 constexpr auto pause_after_a_refusal = 10s;
 constexpr auto search_period = 1s;
 
@@ -30,6 +33,11 @@ wire::Letter greeting_for(const Relays& relays, const wire::Member& sender) {
            .target_rank = relays.job_size,
            .job_size = relays.job_size,
            .purpose = wire::Purpose::log}};
+}
+
+Clock::duration time_for_the_crowd(const Relays& relays) {
+  return std::min<Clock::duration>(relays.job_size * more_time_for_each_rank,
+                                   most_time_for_a_crowd);
 }
 
 int milliseconds_until(Clock::time_point time) {
@@ -111,9 +119,15 @@ void KeeperLine::read_folder() {
       job_dir_));
 }
 
+std::optional<std::string> KeeperLine::newly_named() const {
+  std::string named = file_.empty() ? "" : named_in(file_);
+  return named.empty() || named == addresses_ ? std::nullopt : std::optional(std::move(named));
+}
+
 bool KeeperLine::has_moved() {
-  const std::string named = file_.empty() ? "" : named_in(file_);
-  return !named.empty() && std::exchange(addresses_, named) != named;
+  const std::optional<std::string> named = newly_named();
+  if (named) addresses_ = *named;
+  return named.has_value();
 }
 
 bootstrap::Endpoints KeeperLine::resolve() {
@@ -195,11 +209,25 @@ bootstrap::Outcome KeeperLine::dial(const bootstrap::Endpoints& endpoints, const
                                     Clock::duration timeout,
                                     absl::FunctionRef<bool()> is_needless) {
   bootstrap::Outcome outcome;
-  rpc_.call(
-      endpoints, greeting_for(relays, self_), timeout,
-      [&outcome](bootstrap::Outcome& ended) { outcome = std::move(ended); }, relays.members);
-  while (rpc_.has_calls() && !is_unwanted_() && !is_needless())
+  const auto take = [&outcome](bootstrap::Outcome& ended) {
+    if (outcome.result != bootstrap::Result::answered) outcome = std::move(ended);
+  };
+  // All ranks dial a new keeper at once, and each relay would add to that rush.
+  const Clock::duration crowd = time_for_the_crowd(relays);
+  const bool is_crowded =
+      crowd > bootstrap::attempt_delay && !relays.members.empty() && !endpoints.empty();
+  Clock::time_point relay_at = Clock::time_point::max();
+  if (is_crowded) relay_at = Clock::now() + (needs_a_relay_ ? bootstrap::attempt_delay : crowd);
+  rpc_.call(endpoints, greeting_for(relays, self_), is_crowded ? timeout + crowd : timeout, take,
+            is_crowded ? std::vector<wire::Member>() : relays.members);
+  while (outcome.result != bootstrap::Result::answered && !is_unwanted_() && !is_needless()) {
+    if (relay_at != Clock::time_point::max() && (Clock::now() >= relay_at || !rpc_.has_calls())) {
+      rpc_.call({}, greeting_for(relays, self_), timeout, take, {relays.members.front()});
+      relay_at = Clock::time_point::max();
+    }
+    if (!rpc_.has_calls()) break;
     rpc_.wait(Clock::now() + 50ms, signal());
+  }
   rpc_.abandon_calls();
   return outcome;
 }
@@ -220,7 +248,8 @@ std::optional<Reply> KeeperLine::await_answer(Clock::duration patience) {
       deadline = Clock::now() + patience;
     if (Clock::now() >= deadline || is_unwanted_()) break;
     pollfd interest = line_->interest();
-    ::poll(&interest, 1, milliseconds_until(std::min(deadline, Clock::now() + 50ms)));
+    const int timeout_ms = milliseconds_until(std::min(deadline, Clock::now() + 50ms));
+    if (::poll(&interest, 1, timeout_ms) == 0 && newly_named()) break;
   }
   return std::nullopt;
 }
@@ -245,6 +274,7 @@ std::optional<Reply> KeeperLine::send_anew(const Request& request,
     throw_unreachable(call.problem.empty() ? refusal : call.problem, job_dir_);
   }
   welcome_ = *welcome;
+  needs_a_relay_ = !is_direct_;
   // The last keeper must not take this process's end for that of a follower.
   const std::uint64_t life = call.message.greeting.sender.life;
   if (std::exchange(keeper_, life) != life) lifeline_.reset();
@@ -267,7 +297,11 @@ Reply KeeperLine::send(const Request& request, const Relays& relays) {
   std::optional<Reply> reply;
   try {
     if (line_) line_->send(request);
-    reply = await_answer(line_timeout + call_time());
+    reply = await_answer(line_timeout + call_time() + time_for_the_crowd(relays));
+    if (!reply && has_moved()) {
+      line_.reset();
+      endpoints.reset();
+    }
     const Clock::duration left = std::max(timeout_ - (Clock::now() - began), timeout_ * 2 / 3);
     if (!reply) reply = send_anew(request, endpoints ? *endpoints : resolve(), relays, left);
     // The link may pass only small packets.

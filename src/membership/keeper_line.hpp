@@ -106,7 +106,8 @@ class KeeperLine {
   std::vector<std::pair<std::uint64_t, std::uint64_t>> inquire(const bootstrap::Endpoints& others,
                                                                const Relays& relays);
   void read_folder();
-  /// Whether the agent names another keeper than at the last look.
+  /// The keeper that the agent names, if that is another than `has_moved` last found.
+  [[nodiscard]] std::optional<std::string> newly_named() const;
   bool has_moved();
   bootstrap::Endpoints resolve();
 
@@ -128,6 +129,7 @@ class KeeperLine {
   std::uint64_t keeper_ = 0;
   Welcome welcome_;
   bool is_direct_ = false;
+  bool needs_a_relay_ = false;  ///< The last call that got through had one.
   bool has_news_ = false;
   bool is_lifeline_in_doubt_ = false;
   Clock::time_point next_lifeline_{};

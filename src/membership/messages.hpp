@@ -68,10 +68,12 @@ struct Update {
   /// How long ago a majority was last known to follow the keeper. Only a pledged holder is told.
   std::optional<std::uint32_t> age_of_majority_ms{};
   std::uint64_t following = 0;
-  std::string entries{};  ///< The next that the rank lacks.
+  std::string entries{};    ///< The next that the rank lacks.
+  wire::RankSet joiners{};  ///< The replacements that it hears from inside `join`.
 
   static auto fields(auto& m) {
-    return std::tie(m.keeper, m.word, m.ended_view, m.age_of_majority_ms, m.following, m.entries);
+    return std::tie(m.keeper, m.word, m.ended_view, m.age_of_majority_ms, m.following, m.entries,
+                    m.joiners);
   }
 };
 
@@ -91,6 +93,23 @@ struct Standings {
   static auto fields(auto& m) { return std::tie(m.standings); }
 };
 
+/// The holders that have acknowledged all that a replacement has read of the log.
+struct Roll {
+  wire::RankSet running{};
+  // Those of them that say so in their `Acknowledgement`.
+  wire::RankSet past_all_leases{};
+  wire::RankSet past_silent_leases{};
+  wire::RankSet joining{};
+  /// All that talk to the keeper, and so will soon be among those without a call.
+  wire::RankSet expected{};
+  std::uint64_t revoked_channels = 0;
+
+  static auto fields(auto& m) {
+    return std::tie(m.running, m.past_all_leases, m.past_silent_leases, m.joining, m.expected,
+                    m.revoked_channels);
+  }
+};
+
 /// To any request, if the keeper cannot use its log.
 struct Failure {
   std::string cause{};
@@ -106,7 +125,7 @@ struct News {
 }  // namespace reply
 
 using Reply = std::variant<reply::Entries, reply::Receipt, reply::Update, reply::Mismatch, Backing,
-                           reply::Standings, reply::Failure, reply::News>;
+                           reply::Standings, reply::Failure, reply::News, reply::Roll>;
 
 namespace request {
 
@@ -179,6 +198,18 @@ struct Census {
   static auto fields(auto& m) { return std::tie(m.run, m.lately_ms); }
 };
 
+/// From a replacement that is in the log. It is also that process's own acknowledgement.
+struct Roll {
+  using Answer = reply::Roll;
+  wire::Member sender{};
+  // Of its copy of its job's entries.
+  std::uint64_t length = 0;
+  std::uint64_t digest = 0;
+  std::uint64_t changes = 0;
+
+  static auto fields(auto& m) { return std::tie(m.sender, m.length, m.digest, m.changes); }
+};
+
 /// Makes the line that process's lifeline. It has no answer.
 struct Vigil {
   wire::Member process{};
@@ -189,7 +220,8 @@ struct Vigil {
 
 }  // namespace request
 
-using Request = std::variant<request::Read, request::Offer, request::Report, request::Restore,
-                             request::Inquire, request::Ends, request::Census, request::Vigil>;
+using Request =
+    std::variant<request::Read, request::Offer, request::Report, request::Restore, request::Inquire,
+                 request::Ends, request::Census, request::Vigil, request::Roll>;
 
 }  // namespace landfall::membership

@@ -22,6 +22,8 @@ using bootstrap::give_up;
 using bootstrap::Joiner;
 
 constexpr auto log_period = 100ms;
+/// A host's replacements share a link, which their calls must not fill until all of them time out.
+constexpr std::size_t most_calls_at_once = 128;
 
 [[noreturn]] void report_end(Rank rank) {
   give_up("rank {} was restarted, but its job has ended: no other rank is still running", rank);
@@ -188,6 +190,7 @@ class Takeover {
   }
 
   void run() {
+    if (roll_.missing().size() > RollCall::sample_size) ask_the_keeper();
     call_the_roll();
     if (!roll_.has_found_job()) report_end(joiner_.self.rank);
     joiner_.revoked_channels = roll_.revoked_channels();
@@ -237,7 +240,9 @@ class Takeover {
       if (!roll_.seems_to_have_ended()) hopeful_at = awake;
       if (awake - hopeful_at > joiner_.options.peer_timeout) report_end(joiner_.self.rank);
       if (Clock::now() >= std::max(joiner_.deadline(), earliest_end)) time_out();
-      for (const wire::Member& member : roll_.next_calls(Clock::now(), is_entered_ ? SIZE_MAX : 1))
+      const std::size_t room = most_calls_at_once - calls_;
+      for (const wire::Member& member :
+           roll_.next_calls(Clock::now(), is_entered_ ? room : std::min<std::size_t>(room, 1)))
         call(member);
       joiner_.rpc.wait(Clock::now() + 5ms);
       if (is_entered_ && roll_.is_outdated()) report_superseded(joiner_.self.rank);
@@ -246,8 +251,22 @@ class Takeover {
         follow_log();
       } catch (const KeeperUnreachable&) {  // NOLINT(bugprone-empty-catch): `run` insists later.
       }
+      // The ranks of a small job without views need not reach the keeper.
+      if (is_entered_ && (job_.view().number > 0 || job_.size() > RollCall::sample_size + 1))
+        ask_the_keeper();
       next_look = Clock::now() + log_period;
     }
+  }
+
+  void ask_the_keeper() try {
+    if (Clock::now() >= next_question_) {
+      const reply::Roll roll = log_.storage().roll(roll_.question());
+      roll_.take(roll, Clock::now());
+    }
+  } catch (const KeeperUnreachable&) {
+    // The calls stand still during a question, and must get their share of the time.
+    roll_.take(reply::Roll{}, Clock::now());
+    next_question_ = Clock::now() + bootstrap::call_timeout;
   }
 
   /// The heartbeats tell any rank that misses this, so it is not worth a long wait.
@@ -269,7 +288,9 @@ class Takeover {
         cut_off_.insert(member.rank);
       }
       roll_.take(member, outcome, Clock::now());
+      --calls_;
     };
+    ++calls_;
     wire::Letter fence = roll_.fence_for(member.rank);
     if (is_only_asking_)
       fence.greeting.is_retry = static_cast<std::uint8_t>(wire::FenceRequest::question);
@@ -309,6 +330,8 @@ class Takeover {
   const bool is_entered_ = job_.has_named(joiner_.self.life);
   bool is_only_asking_ = false;
   RollCall roll_;
+  std::size_t calls_ = 0;  ///< Of the roll call, under way.
+  Clock::time_point next_question_{};
   CallBacks call_backs_;
   std::set<Rank> cut_off_;  ///< Those that have answered by another route.
 };

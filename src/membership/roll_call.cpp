@@ -10,6 +10,9 @@ using namespace std::chrono_literals;
 using wire::Standing;
 using wire::Verdict;
 
+constexpr const char* awaits_leases =
+    "processes have gone on ending, and those behind a cut need time to stop";
+
 /// Whether a process with these standings rejects all that `vacancies` end. Both are by rank.
 bool knows_of(const std::vector<wire::Member>& vacancies, const std::vector<Standing>& standings) {
   auto known = standings.begin();
@@ -121,7 +124,11 @@ void RollCall::follow_log() {
 }
 
 void RollCall::schedule(Rank rank, Clock::time_point at) {
-  if (!std::exchange(holders_[rank].is_scheduled, true)) due_.emplace(at, rank);
+  if (rank != informant_ && is_left_to_the_keeper(rank)) {
+    uncalled_.insert(rank);
+  } else if (!std::exchange(holders_[rank].is_scheduled, true)) {
+    due_.emplace(at, rank);
+  }
 }
 
 /// Many may be waiting for many, so a longer list is called less often.
@@ -139,14 +146,81 @@ std::vector<wire::Member> RollCall::next_calls(Clock::time_point now, std::size_
     }
     if (holders_[informant_].is_running) schedule(informant_, now);
   }
+  widen_the_sample(now);
   std::vector<wire::Member> calls;
   while (!due_.empty() && due_.begin()->first <= now && calls.size() < most) {
     const Rank rank = due_.extract(due_.begin()).value().second;
-    if (job_.is_held(rank) && !holders_[rank].has_closed) calls.push_back(job_.roster()[rank]);
-    holders_[rank].asked_bound = bound_of_doubt_;
-    holders_[rank].was_asked_from_silence = counts_from_silence_;
+    Holder& holder = holders_[rank];
+    const bool is_informant = rank == informant_ && holder.is_running && job_.is_held(rank);
+    const bool is_missing = missing_.contains(rank);
+    holder.is_scheduled = is_informant || (is_missing && !is_left_to_the_keeper(rank));
+    if (!holder.is_scheduled) {
+      if (is_missing) uncalled_.insert(rank);
+      continue;
+    }
+    calls.push_back(job_.roster()[rank]);
+    holder.asked_bound = bound_of_doubt_;
+    holder.was_asked_from_silence = counts_from_silence_;
   }
   return calls;
+}
+
+/// Only a process that is in the log gets the keeper's answers.
+bool RollCall::is_left_to_the_keeper(Rank rank) const {
+  return job_.holds(self_) && !holders_[rank].is_in_sample &&
+         (expected_.contains(rank) || job_.is_in_view(job_.roster()[rank]));
+}
+
+/// The sample moves on once a second, and so gets to those that cannot reach the keeper.
+void RollCall::widen_the_sample(Clock::time_point now) {
+  if (uncalled_.empty()) return;
+  if (now >= next_widening_) {
+    next_widening_ = now + 1s;
+    std::erase_if(sample_, [this](Rank rank) {
+      return !missing_.contains(rank) || holders_[rank].is_absent;
+    });
+    room_in_sample_ = sample_size - sample_.size();
+  }
+  if (room_in_sample_ == 0) return;
+  std::erase_if(uncalled_, [this](Rank rank) { return !missing_.contains(rank); });
+  const std::vector<Rank> choice(uncalled_.begin(), uncalled_.end());
+  const std::size_t count = std::min(room_in_sample_, choice.size());
+  room_in_sample_ -= count;
+  // They are spread over the hosts, and each replacement has others.
+  for (std::size_t i = 0; i < count; ++i) {
+    const Rank rank = choice[(self_.rank + i * choice.size() / count) % choice.size()];
+    uncalled_.erase(rank);
+    sample_.push_back(rank);
+    holders_[rank].is_in_sample = true;
+    schedule(rank, now);
+  }
+}
+
+request::Roll RollCall::question() const {
+  const Transcript& copy = job_.transcript();
+  return {self_, copy.length(), copy.digest(copy.length()), changes_};
+}
+
+void RollCall::take(const reply::Roll& roll, Clock::time_point now) {
+  expected_ = roll.expected;
+  revoked_channels_ = std::max(revoked_channels_, roll.revoked_channels);
+  for (Rank rank = 0; rank < job_.size(); ++rank)
+    holders_[rank].has_joined |= roll.running.contains(rank);
+  if (bound_of_doubt_ > 0) bound_of_doubt_ = find_bound_of_doubt();
+  const wire::RankSet& past_leases =
+      counts_from_silence_ ? roll.past_silent_leases : roll.past_all_leases;
+  std::erase_if(missing_, [&](Rank rank) {
+    Holder& holder = holders_[rank];
+    if (!roll.running.contains(rank)) return roll.joining.contains(rank) && !holder.has_joined;
+    // Its report may be older than a departure that its own answer has allowed for.
+    if (bound_of_doubt_ == 0 || (past_leases.contains(rank) && now >= holder.leases_end_at))
+      return true;
+    holder.problem = awaits_leases;
+    return false;
+  });
+  for (const Rank rank : std::exchange(uncalled_, {})) {
+    if (missing_.contains(rank)) schedule(rank, now);
+  }
 }
 
 std::vector<wire::Member> RollCall::relays_to(const wire::Member& called) {
@@ -183,17 +257,18 @@ void RollCall::take(const wire::Member& called, const bootstrap::Outcome& outcom
     holder.problem = "another process has its address";
     holder.is_absent = true;
   } else {
-    take_answer(called.rank, outcome.message);
+    take_answer(called.rank, outcome.message, now);
   }
   if (!missing_.contains(called.rank)) {
     holder.pause = {};
     return;
   }
-  holder.pause = std::clamp<Clock::duration>(2 * holder.pause, 2ms, longest_pause());
+  holder.pause = std::clamp<Clock::duration>(
+      std::max(2 * holder.pause, std::max(holder.leases_end_at, now) - now), 2ms, longest_pause());
   schedule(called.rank, now + holder.pause);
 }
 
-void RollCall::take_answer(Rank rank, const wire::Letter& answer) {
+void RollCall::take_answer(Rank rank, const wire::Letter& answer, Clock::time_point now) {
   const wire::Greeting& greeting = answer.greeting;
   const std::vector<Standing> standings = answer.enclosed<Standing>();
   if (greeting.verdict == Verdict::accepted || greeting.verdict == Verdict::joining)
@@ -223,8 +298,9 @@ void RollCall::take_answer(Rank rank, const wire::Letter& answer) {
        holders_[rank].was_asked_from_silence == counts_from_silence_))
     return;
   missing_.insert(rank);
-  holders_[rank].problem =
-      "processes have gone on ending, and those behind a cut need time to stop";
+  holders_[rank].problem = awaits_leases;
+  holders_[rank].leases_end_at =
+      now + std::min<std::uint64_t>(greeting.target_life, INT32_MAX) * 1ms;
 }
 
 void RollCall::note_closed(const wire::Member& member) {

@@ -7,6 +7,7 @@
 
 #include "bootstrap/rpc/connection.hpp"
 #include "membership/electorate.hpp"
+#include "membership/messages.hpp"
 
 namespace landfall::membership {
 
@@ -23,8 +24,13 @@ wire::Letter make_fence(const wire::Member& sender, Rank target, Rank job_size,
 /// The old process may be behind a cut with others that the log has ended. Then an answer counts
 /// only once their leases have run out, and a majority must answer. tests/model/lease.pml checks
 /// that.
+///
+/// A rank that reports to the keeper acknowledges there, once for all replacements. So only a
+/// sample of those is called, and the cost does not grow with the job.
 class RollCall {
  public:
+  static constexpr std::size_t sample_size = 16;
+
   /// `job` names `self` or the vacancy behind it, and must outlive this object. The last is
   /// the keeper's word, as in `Backing`.
   RollCall(const Job& job, const wire::Member& self, bool are_the_ousted_silent = false);
@@ -38,6 +44,9 @@ class RollCall {
   /// Each call gets others, so one that works is found sooner or later.
   std::vector<wire::Member> relays_to(const wire::Member& called);
   void take(const wire::Member& called, const bootstrap::Outcome& outcome, Clock::time_point now);
+  [[nodiscard]] request::Roll question() const;
+  /// The keeper's answer to `question`, with no change of the job between the two.
+  void take(const reply::Roll& roll, Clock::time_point now);
   /// What this process says to any caller meanwhile.
   [[nodiscard]] wire::Letter answer(const wire::Greeting& greeting) const;
 
@@ -70,14 +79,18 @@ class RollCall {
     bool has_joined = false;    ///< Unlike `is_running`, this outlasts a call that fails.
     bool is_absent = false;     ///< Its last call was refused, or taken by another process.
     bool is_scheduled = false;  ///< A call to it is in `due_`, or under way.
-    Clock::duration pause{};    ///< Before the next call.
+    bool is_in_sample = false;
+    Clock::time_point leases_end_at{};  ///< As it has last said itself.
+    Clock::duration pause{};            ///< Before the next call.
     unsigned calls = 0;
     std::uint32_t asked_bound = 0;  ///< The `bound_of_doubt_` in its last fence.
     bool was_asked_from_silence = false;
     std::string problem{};
   };
 
-  void take_answer(Rank rank, const wire::Letter& answer);
+  void take_answer(Rank rank, const wire::Letter& answer, Clock::time_point now);
+  [[nodiscard]] bool is_left_to_the_keeper(Rank rank) const;
+  void widen_the_sample(Clock::time_point now);
   [[nodiscard]] std::uint32_t find_bound_of_doubt() const;
   /// All must then answer again.
   void stop_counting_from_silence();
@@ -94,6 +107,11 @@ class RollCall {
   std::vector<Holder> holders_;
   std::set<Rank> missing_;
   std::set<std::pair<Clock::time_point, Rank>> due_;
+  wire::RankSet expected_;   ///< See `reply::Roll`.
+  std::set<Rank> uncalled_;  ///< Those that would be due, but are left to the keeper.
+  std::vector<Rank> sample_;
+  std::size_t room_in_sample_ = 0;
+  Clock::time_point next_widening_{};
   Clock::time_point next_question_{};
   Rank informant_;
   Rank last_relay_ = 0;

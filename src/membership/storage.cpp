@@ -169,6 +169,7 @@ class RemoteStorage final : public Storage {
   }
 
   void tell_of_ends(const request::Ends& ends) override { ask(ends); }
+  reply::Roll roll(const request::Roll& question) override { return ask(question); }
   Backing backing(const wire::Run& run) override { return ask(request::Inquire{run}); }
 
   std::vector<wire::Standing> census(const wire::Run& run, Clock::duration lately) override {
@@ -247,6 +248,11 @@ class GuardedFolder final : public Storage {
 
   std::vector<wire::Standing> census(const wire::Run& run, Clock::duration lately) override {
     return reach_keeper_()->census(run, lately);
+  }
+
+  reply::Roll roll(const request::Roll& question) override {
+    if (!keeper_ && names_a_keeper()) keeper_ = reach_keeper_();
+    return keeper_ ? keeper_->roll(question) : reply::Roll{};
   }
 
  private:

@@ -39,6 +39,8 @@ class Storage {
   virtual std::vector<wire::Standing> census(const wire::Run&, Clock::duration /*lately*/) {
     return {};
   }
+  /// Empty if the job has no keeper.
+  virtual reply::Roll roll(const request::Roll&) { return {}; }
   /// Where a keeper last answered a direct call. All zeros if none has.
   [[nodiscard]] virtual wire::Endpoint keeper() const { return {}; }
 };

@@ -135,9 +135,9 @@ void Engine::handle_tick() {
 void Engine::sweep_peers() {
   auto changes = watchlist_.continue_sweep([this](Rank rank) -> Watchlist::Review {
     if (peers_.find(rank) == nullptr) {
-      const bool is_awaited = sessions_.is_awaited(peers_.look_at(rank));
+      const Peer& peer = peers_.look_at(rank);
       // Only a replacement has to call a peer for no other reason than that.
-      if (!is_awaited || self().member.generation == 0) return {is_awaited, false};
+      if (!sessions_.must_ask_for_admission(peer)) return {sessions_.is_awaited(peer), false};
     }
     return {sessions_.review(peers_[rank]), sessions_.needs_attention(peers_[rank])};
   });

@@ -94,6 +94,7 @@ struct Peer : Flows {
   bool is_out_of_view = false;   ///< A view has left it out, so `Sources::any()` does too.
   bool had_fresh_start = false;  ///< Its stall has been excused, with no acknowledgement since.
   bool has_synced = false;  ///< On some connection. An answer that it never got is no admission.
+  bool is_untried = false;  ///< A replacement, with no word yet about its first session.
   bool awaits_farewell = false;  ///< From this closing node, even with nothing else to say.
   std::uint32_t revocations_told = 0;
   std::uint64_t session = 1;

@@ -59,6 +59,10 @@ class Peers {
     const Peer* const peer = find(rank);
     return (peer != nullptr ? *peer : unused_).is_live();
   }
+  /// Whether the peer is known to have taken this process for the holder of its rank.
+  [[nodiscard]] bool has_admitted(const wire::Member& self, const Peer& peer) const {
+    return self.generation == 0 || peer.has_synced || have_all_admitted_;
+  }
   /// In the order of their ranks.
   [[nodiscard]] auto in_use() { return Walk<Peer>(*this, next_in_use(no_peer)); }
   /// After `rank`, which may be `no_peer`. If there is none, `size()`.
@@ -69,6 +73,8 @@ class Peers {
   const Peer& look_at(Rank rank);
   /// Looks at each rank in turn.
   auto look_at_all() { return Walk<const Peer>(*this, 0); }
+  /// A view has begun, which waited for that.
+  void note_admission_by_all() { have_all_admitted_ = true; }
   /// Ends the sessions with all unused peers, and returns how many those are.
   Rank end_unused(PeerState state, CauseRef cause);
 
@@ -78,6 +84,7 @@ class Peers {
   std::vector<wire::Member> roster_;  ///< As it was at the start.
   std::vector<std::atomic<Peer*>> slots_;
   Peer unused_;
+  bool have_all_admitted_ = false;
   BriefMutex making_;  ///< Two shards may ask at once.
   /// The allocator would make a system call for every few peers, as its heap for this thread grew.
   std::pmr::monotonic_buffer_resource memory_;

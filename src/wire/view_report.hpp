@@ -50,6 +50,19 @@ struct Commit {
   }
 };
 
+/// What a rank would answer to any replacement's fence. It rejects every process that its copy of
+/// the log ends, has pushed all their completions, and counts the newcomers for its lease.
+struct Acknowledgement {
+  std::uint64_t revoked_channels = 0;
+  bool are_leases_over = false;  ///< None that it has helped an ended process to can be left.
+  bool are_silent_leases_over = false;  ///< The same, if `Doubt::have_only_the_ranks` holds.
+
+  bool operator==(const Acknowledgement&) const = default;
+  static auto fields(auto& m) {
+    return std::tie(m.revoked_channels, m.are_leases_over, m.are_silent_leases_over);
+  }
+};
+
 /// What a rank tells the keeper.
 struct ViewReport {
   /// The ranks in these lists mean the processes that held them after so many changes.
@@ -74,12 +87,14 @@ struct ViewReport {
   std::uint64_t backed = 0;  ///< So many of its changes, as far as a keeper has told it.
   /// The keeper's round, once every holder that has not provably run since then is in the lists.
   std::uint64_t answered_round = 0;
+  std::optional<Acknowledgement> acknowledgement{};
 
   bool operator==(const ViewReport&) const = default;
   static auto fields(auto& m) {
     return std::tie(m.changes, m.view, m.is_over, m.is_ready, m.peer_timeout_ms, m.unreachable,
                     m.closed, m.broken, m.commit, m.keeper, m.term, m.is_settling, m.call_ms,
-                    m.uses_views, m.knows_a_sure_keeper, m.knows_more, m.backed, m.answered_round);
+                    m.uses_views, m.knows_a_sure_keeper, m.knows_more, m.backed, m.answered_round,
+                    m.acknowledgement);
   }
 };
 

@@ -63,7 +63,8 @@ class Callers {
          request::Offer{script_.mostly(identity), script_.mostly(desk_.log().length()), entry},
          request::Restore{member.run, length, digest, entry}, request::Inquire{member.run},
          request::Ends{request::Ends::Kind(script_.below(4)), {member}},
-         request::Census{member.run, script_.mostly(2000U)}});
+         request::Census{member.run, script_.mostly(2000U)},
+         request::Roll{member, length, digest, script_.mostly(job().changes())}});
   }
 
   wire::Member some_member() {

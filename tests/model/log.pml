@@ -6,7 +6,8 @@
  * covers pauses, cuts and firewalls.
  *
  * A rank completes a receive in two steps, as the code does: it checks the sender, and then it
- * pushes the completion. It answers no call in between.
+ * pushes the completion. It answers no call in between. An answer stands also for the same word in a
+ * report, which the keeper passes on later.
  *
  * It checks that once a replacement's join has returned, no process that still held a rank in that
  * replacement's log completes a receive from a process that the same log has ended.

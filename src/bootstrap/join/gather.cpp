@@ -20,6 +20,8 @@ using wire::Purpose;
 using wire::Verdict;
 
 constexpr std::size_t probes_each_round = 16;
+constexpr Rank readers_each_round = 32;
+constexpr Rank reporters_each_round = 256;
 /// It outlasts a hiccup. A child that misses the roster can ask only while some rank still runs.
 constexpr auto roster_offer = 5500ms;
 
@@ -271,6 +273,17 @@ class Gathering {
     joiner_.began_at = Clock::now();
   }
 
+  /// Those that wait only for the roster take turns, or each would fetch it from the keeper too.
+  [[nodiscard]] bool may_need_the_log() const {
+    return !parent_listens_ || count_arrived(subtree_) < subtree_.size() ||
+           has_its_turn(readers_each_round);
+  }
+
+  /// For calls that the whole job would otherwise make to one host in each round.
+  [[nodiscard]] bool has_its_turn(Rank callers) const {
+    return (rank_ + rounds_) % std::max<Rank>(size_ / callers, 1) == 0;
+  }
+
   /// Detects a job that is running already, and ranks that have started but cannot reach this one.
   void probe() {
     ++rounds_;
@@ -279,14 +292,14 @@ class Gathering {
       roster_ = joiner_.registry->founders(joiner_, /*must_know=*/false);
     } else if (joiner_.registry != nullptr && joiner_.options.recovers) {
       // Only to learn what has become of the ranks in earlier stages.
-      joiner_.registry->founders(joiner_, /*must_know=*/false);
+      if (may_need_the_log()) joiner_.registry->founders(joiner_, /*must_know=*/false);
     } else if (joiner_.registry != nullptr && rounds_ == 4) {
       // The log may be long, so a stage that starts promptly does not read it.
       joiner_.registry->leave_out_the_retired(joiner_, {});
     }
     if (roster_) return;
     note_the_absent();
-    if (!is_root() && !parent_listens_) {
+    if (!is_root() && !parent_listens_ && has_its_turn(reporters_each_round)) {
       // Reporting to the ancestors of a missing parent lets the error name exactly who is missing.
       for (Rank rank = tree_.parent_of(rank_); rank != tree_.root();) {
         rank = tree_.parent_of(rank);

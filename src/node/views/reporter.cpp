@@ -273,11 +273,12 @@ void ViewAgent::Reporter::follow_log() {
     core_.command([places = places_](Engine& engine) { engine.views().follow_log(*places); });
   }
   const char* const why = why_the_view_is_over(job);
-  core_.command(
-      [ended = follower_.ended_view(), round = follower_.word().round, why](Engine& engine) {
-        engine.views().end_up_to(ended, why);
-        engine.views().follow_round(round);
-      });
+  core_.command([ended = follower_.ended_view(), round = follower_.word().round, why,
+                 joiners = follower_.joiners()](Engine& engine) {
+    engine.views().follow_joiners(joiners);
+    engine.views().end_up_to(ended, why);
+    engine.views().follow_round(round);
+  });
   settle_commits();
   if (follower_.must_leave()) return begin_to_leave();
   if (requests_.askers.empty()) return;

@@ -73,6 +73,8 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   void note_keepers_word(Time answered_since) { lease_.note_keepers_word(answered_since); }
   void note_newcomer(const wire::Member& member, Time at) { lease_.note_newcomer(member, at); }
   void set_awaited(std::span<const Interest> changes);
+  /// As in a job with views.
+  void note_that_all_await_all() { topology_.note_that_all_await_all(); }
   void note_sign(const Sign& sign);
   void ask_about_all(std::uint64_t round) { detector_.ask_about_all(round); }
   void note_broken(const wire::Member& member, bool was_unprovoked);

@@ -6,7 +6,8 @@ namespace landfall::protocol {
 
 void Lease::note_newcomer(const wire::Member& member, Time at) {
   Newcomer& newcomer = newcomers_[member.rank];
-  if (member.generation >= newcomer.generation) newcomer = {member.generation, at};
+  if (std::pair(member.generation, at) > std::pair(newcomer.generation, newcomer.heard_at))
+    newcomer = {member.generation, at};
 }
 
 /// One that had long been silent may have helped to replace this process before it died.

@@ -23,7 +23,8 @@ class Lease {
       : config_(config), clock_(clock), roster_(roster) {}
 
   // Evidence. Times are on the host's clock.
-  /// A replacement has called from inside its `join`. Its rank counts from now on.
+  /// A replacement is inside its `join`, and has last called at that time. Its rank counts from now
+  /// on.
   void note_newcomer(const wire::Member& member, Time at);
   /// This host's kernel says that the process is gone, which last ran at `proof`.
   void note_crash(const wire::Member& member, Time proof);

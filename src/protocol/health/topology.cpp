@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t searched_in_a_tick = 20;
 /// A rank that runs has answered by then, unless its host is starved.
 constexpr Duration head_start = 30ms;
+constexpr Rank fewest_askers = 32;
 /// Beyond that, fixed distances leave too many hops between some ranks.
 constexpr Rank largest_regular_job = 1024;
 
@@ -97,12 +98,18 @@ void Topology::handle_tick(std::size_t substitutes, Duration patience,
     const bool is_only_late =
         detector_.is_suspected(rank) &&
         detector_.silence_of(rank) < (detector_.is_unheard(rank) ? patience : 25 * config_.tick());
-    if (detector_.is_awaited(rank) && detector_.is_worth_asking(rank) && !is_only_late)
+    if (detector_.is_awaited(rank) && detector_.is_worth_asking(rank) && !is_only_late &&
+        (!do_all_await_all_ || is_to_ask(config_.rank, rank, roster_.size())))
       awaited.push_back(rank);
   }
   std::rotate(awaited.begin(), std::ranges::upper_bound(awaited, config_.rank), awaited.end());
   plan_longest_undialled(std::move(awaited), 1);
   plan_search();
+}
+
+/// Calls from a whole large job would bury a host that is only late, and a few get the same proof.
+bool Topology::is_to_ask(Rank rank, Rank suspect, Rank size) {
+  return (rank + size - suspect) % size % std::max<Rank>(size / fewest_askers, 1) == 0;
 }
 
 void Topology::plan_longest_undialled(std::vector<Rank> ranks, std::size_t most) {

@@ -30,6 +30,8 @@ class Topology {
   /// Distances grow geometrically, which keeps every rank within a few hops of every other.
   /// In a job of thousands all but the nearest are pseudo-random, which takes fewer hops still.
   static std::vector<Rank> neighbours_of(Rank rank, Rank size, unsigned each_way);
+  /// Whether that rank is among those that call a suspect whom the whole job awaits.
+  static bool is_to_ask(Rank rank, Rank suspect, Rank size);
   [[nodiscard]] bool is_neighbour(Rank rank) const { return contacts_[rank].is_neighbour; }
   [[nodiscard]] bool is_linked(Rank rank) const { return contacts_[rank].is_linked; }
   /// A neighbour with no connection, not even a stalled one.
@@ -48,6 +50,7 @@ class Topology {
   /// An awaited rank whose proofs have stopped is called after `patience`.
   void handle_tick(std::size_t substitutes, Duration patience,
                    absl::FunctionRef<std::uint64_t()> random);
+  void note_that_all_await_all() { do_all_await_all_ = true; }
   void check_for_crash(Rank rank) { crash_checks_.insert(rank); }
   [[nodiscard]] bool is_checking_for_crashes() const { return !crash_checks_.empty(); }
   void set_seeking_heir(bool is_seeking) { is_seeking_heir_ = is_seeking; }
@@ -104,6 +107,7 @@ class Topology {
   std::vector<Contact> contacts_;
   std::set<Rank> crash_checks_;
   std::deque<Rank> plan_;
+  bool do_all_await_all_ = false;
   bool is_seeking_heir_ = false;
   Time next_heir_dial_{};
 };

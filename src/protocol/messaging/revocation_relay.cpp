@@ -42,7 +42,7 @@ bool RevocationRelay::is_silent(const Peer& peer) const {
 
 /// A replacement starts with every peer live, while each of them holds it as lost.
 bool RevocationRelay::is_in_session_with(const Peer& peer) const {
-  return peer.is_live() && (peer.has_synced || context_.self().member.generation == 0);
+  return peer.is_live() && context_.peers.has_admitted(context_.self().member, peer);
 }
 
 RevocationRelay::Census RevocationRelay::take_census() const {

@@ -29,13 +29,17 @@ class Endings {
   [[nodiscard]] Duration rest_of_leases(Rank rank, wire::Doubt doubt) const {
     // A later process that has been through `join` has waited for them already.
     const auto joined = joined_generations_.find(rank);
-    if (doubt.bound == 0 || last_at_ == never ||
-        (joined != joined_generations_.end() && joined->second >= doubt.bound)) {
+    if (doubt.bound == 0 || (joined != joined_generations_.end() && joined->second >= doubt.bound))
       return {};
-    }
+    return rest_of_leases(doubt.have_only_the_ranks != 0);
+  }
+
+  /// Of the processes of any rank.
+  [[nodiscard]] Duration rest_of_leases(bool have_only_the_ranks) const {
+    if (last_at_ == never) return {};
     const Duration timeout = std::max(context_.config.peer_timeout, shared_.longest_timeout.load());
     Time since = last_at_;
-    if (doubt.have_only_the_ranks != 0) {
+    if (have_only_the_ranks) {
       const Time last_word = shared_.heard_the_ended_at.load() + longest_hold(timeout);
       since = std::min(since, std::max(in_touch_at_, last_word));
     }

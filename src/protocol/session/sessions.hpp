@@ -7,6 +7,7 @@
 #include "protocol/session/connector.hpp"
 #include "protocol/session/peer_repairs.hpp"
 #include "protocol/session/tile_troubles.hpp"
+#include "wire/view_report.hpp"
 
 namespace landfall::protocol {
 
@@ -43,6 +44,10 @@ class Sessions final : public Connector::Client {
   /// Takes in a vacancy, or a process that has joined, and rejects the rank's earlier processes
   /// from now on. False if `member` is outdated itself.
   bool learn(const wire::Member& member);
+  /// A replacement that is still joining, and has called at that time, if at all.
+  void note_joiner(const wire::Member& member, Time heard_at);
+  /// For the keeper, in place of an answer to each replacement's fence.
+  [[nodiscard]] wire::Acknowledgement acknowledgement() const;
   void be_replaced(bool is_planned = false);
 
   /// Replaces the peer's connections by ones on that route. Any trouble keeps its deadline.
@@ -55,6 +60,7 @@ class Sessions final : public Connector::Client {
   /// Whenever the `Watchlist` looks at the peer. Returns whether this node waits for it.
   bool review(Peer& peer);
   [[nodiscard]] bool is_awaited(const Peer& peer) const;
+  [[nodiscard]] bool must_ask_for_admission(const Peer& peer) const;
   /// Whether it must be reviewed at the next tick too.
   [[nodiscard]] bool needs_attention(const Peer& peer) const;
   /// Whether a live peer is worth a connection.
@@ -124,6 +130,8 @@ class Sessions final : public Connector::Client {
   bool take_answer(Peer& peer, const Greeted& greeted);
   void take_control_answer(Peer& peer, wire::Verdict verdict);
   void hand_to_bulk(Greeted greeted);
+  /// Whether it is awaited for more than its being a member of the view.
+  [[nodiscard]] bool is_needed(const Peer& peer) const;
   [[nodiscard]] bool is_farewell_needless(const Peer& peer) const;
   [[nodiscard]] bool is_short_of_sockets() const;
   [[nodiscard]] std::string with_shortage(const std::string& why) const;
@@ -131,7 +139,8 @@ class Sessions final : public Connector::Client {
   void review_supply(Peer& peer);
   void vacate(Peer& peer, const wire::Member& vacancy);
   void replace(Peer& peer, const wire::Member& member);
-  void begin(Peer& peer);
+  void begin(Peer& peer, bool is_connected = true);
+  bool begin_without_a_call(Peer& peer);
   void end(Peer& peer, PeerState state, const CauseRef& cause, bool certain);
   void disconnect(Peer& peer);
   void set_state(Peer& peer, PeerState state);
@@ -151,7 +160,7 @@ class Sessions final : public Connector::Client {
   std::shared_ptr<const PeerEventHandler> handler_;
   std::array<Rank, 4> counts_{};  ///< Of each state but `live`.
   Handovers handovers_;
-  std::map<Rank, wire::Member> joiners_;  ///< The newest replacements that have sent a fence.
+  std::map<Rank, wire::Member> joiners_;  ///< The newest replacements that are known to be joining.
   CauseRef end_cause_;
   Time closing_since_ = never;
   std::string shortage_;  ///< Why a connection could last not be opened or accepted.

@@ -176,12 +176,7 @@ Verdict Sessions::judge_fence(const wire::Greeting& greeting) {
   if (!sender.is_changed()) return Verdict::wrong_peer;
   // The report comes only after the answer. With this, one call is enough for a lone replacement.
   learn(wire::vacancy_behind(sender));
-  if (sender.supersedes(newest_process_of(context_.peer(sender.rank))))
-    joiners_[sender.rank] = sender;
-  if (!sender.is_vacancy()) {
-    context_.tell_health(
-        [sender, at = context_.wall_time()](Health& health) { health.note_newcomer(sender, at); });
-  }
+  note_joiner(sender, context_.wall_time());
   if (request == wire::FenceRequest::introduction) learn(sender);
   if (request == wire::FenceRequest::call_back) {
     for (const wire::Endpoint& at : wire::endpoints_of(sender, context_.self().member))
@@ -190,9 +185,22 @@ Verdict Sessions::judge_fence(const wire::Greeting& greeting) {
   return is_closing() ? Verdict::left : Verdict::accepted;
 }
 
+void Sessions::note_joiner(const wire::Member& member, Time heard_at) {
+  if (member.supersedes(newest_process_of(context_.peer(member.rank))))
+    joiners_[member.rank] = member;
+  if (!member.is_vacancy())
+    context_.tell_health([=](Health& health) { health.note_newcomer(member, heard_at); });
+}
+
+wire::Acknowledgement Sessions::acknowledgement() const {
+  return {messaging_.revocations().count(), endings_.rest_of_leases(false) == 0s,
+          endings_.rest_of_leases(true) == 0s};
+}
+
 Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
                                 wire::Greeting& answer) {
   const std::uint64_t theirs = greeting.session;
+  peer.is_untried = false;
   if (peer.is_live() && theirs > peer.session) lose(peer, "it gave up its session with this rank");
 
   answer.session = peer.session - (peer.state == PeerState::readmitting ? 1 : 0);
@@ -417,6 +425,7 @@ void Sessions::vacate(Peer& peer, const wire::Member& vacancy) {
   peer.member.life = vacancy.life;
   peer.member.generation = vacancy.generation;
   peer.session_offered = 0;
+  peer.is_untried = false;
 }
 
 void Sessions::replace(Peer& peer, const wire::Member& member) {
@@ -429,6 +438,7 @@ void Sessions::replace(Peer& peer, const wire::Member& member) {
   peer.member = member;
   peer.session = was_readmitting ? 1 : 0;
   peer.session_offered = 1;
+  peer.is_untried = true;
   if (was_readmitting) {
     watchlist_.restart(peer.rank());  // The silence so far was not this process's.
   } else {
@@ -440,6 +450,7 @@ void Sessions::replace(Peer& peer, const wire::Member& member) {
   }
   messaging_.revocations().handle_restart(peer.rank());
   if (!end_cause_) announce(PeerEvent::Kind::ready, peer);
+  if (was_readmitting) begin_without_a_call(peer);
 }
 
 void Sessions::readmit(Operation& operation) {
@@ -457,17 +468,27 @@ void Sessions::begin_readmission(Peer& peer) {
   if (peer.state == PeerState::readmitting) return;
   set_state(peer, PeerState::readmitting);
   peer.session = std::max(peer.session + 1, peer.session_offered);
-  links_.mark_dirty(peer);
+  if (!begin_without_a_call(peer)) links_.mark_dirty(peer);
 }
 
-void Sessions::begin(Peer& peer) {
+/// A replacement starts in session with every rank, as a founder does. A view needs all those
+/// sessions, and a call for each would be a storm. The program's own `readmit` wants an answer.
+bool Sessions::begin_without_a_call(Peer& peer) {
+  if (!std::exchange(peer.is_untried, false) || !views_.are_used() || end_cause_ ||
+      messaging_.has_operations_with(peer) || messaging_.has_leftovers(peer.rank()))
+    return false;
+  begin(peer, /*is_connected=*/false);
+  return true;
+}
+
+void Sessions::begin(Peer& peer, bool is_connected) {
   set_state(peer, PeerState::live);
   peer.cause = nullptr;
   peer.stall.clear();
   announce(PeerEvent::Kind::readmitted, peer);
   messaging_.begin_session(peer);
   // They are owed from now on, even if this connection dies and no message needs another.
-  messaging_.revocations().tell(peer);
+  if (is_connected) messaging_.revocations().tell(peer);
   views_.handle_readmission();
 }
 

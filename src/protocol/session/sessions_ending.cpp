@@ -51,8 +51,11 @@ void Sessions::announce(PeerEvent::Kind kind, const Peer& peer, std::string caus
 bool Sessions::is_awaited(const Peer& peer) const {
   if (context_.is_self(peer) || peer.state == PeerState::lost) return false;
   if (is_closing()) return owes_farewell(peer);
-  return peer.state != PeerState::left &&
-         (views_.are_used() || watchlist_.is_watched(peer.rank()) || messaging_.awaits(peer));
+  return peer.state != PeerState::left && (views_.are_used() || is_needed(peer));
+}
+
+bool Sessions::is_needed(const Peer& peer) const {
+  return watchlist_.is_watched(peer.rank()) || messaging_.awaits(peer);
 }
 
 bool Sessions::has_business_with(const Peer& peer) const {
@@ -61,9 +64,13 @@ bool Sessions::has_business_with(const Peer& peer) const {
   // Only its farewell or its closed port can settle the sends that it has not confirmed.
   if (peer.has_left) return true;
   // A replacement must ask whether it has been readmitted, or its receives could wait for ever.
-  const bool may_be_unadmitted =
-      peer.unadmitted || (context_.self().member.generation > 0 && !peer.has_synced);
-  return may_be_unadmitted && is_awaited(peer);
+  return peer.unadmitted ? is_awaited(peer) : must_ask_for_admission(peer);
+}
+
+/// Not for a view, which waits until all have admitted this process.
+bool Sessions::must_ask_for_admission(const Peer& peer) const {
+  return !context_.peers.has_admitted(context_.self().member, peer) && is_awaited(peer) &&
+         is_needed(peer);
 }
 
 bool Sessions::needs_attention(const Peer& peer) const {
@@ -143,6 +150,7 @@ void Sessions::give_up(Peer& peer, const std::string& why) {
 
 void Sessions::handle_loss_notice(Peer& peer, std::uint64_t session, const std::string& why) {
   if (session < peer.session) return;
+  peer.is_untried = false;
   if (peer.is_live()) {
     lose(peer, "it has declared this rank lost: " + why);
   } else if (peer.state == PeerState::readmitting) {

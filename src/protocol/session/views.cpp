@@ -9,15 +9,25 @@
 
 namespace landfall::protocol {
 
-void Views::start(Function<void()> on_change) { on_change_ = std::move(on_change); }
+void Views::start(Function<void()> on_change) {
+  on_change_ = std::move(on_change);
+  context_.tell_health(std::mem_fn(&Health::note_that_all_await_all));
+}
 
 void Views::follow_log(std::span<const wire::Member> holders) {
   has_met_a_keeper_ = true;
   for (const wire::Member& holder : holders) {
+    if (!holder.is_changed()) continue;
+    const Peer& peer = context_.peer(holder.rank);
+    const wire::Member vacancy = wire::vacancy_behind(holder);
     // One that has left is as good as gone, and its sends must still be able to settle.
-    if (holder.is_changed() && context_.peer(holder.rank).state != PeerState::left)
-      sessions_.learn(wire::vacancy_behind(holder));
+    if (peer.state != PeerState::left || vacancy.generation > peer.member.generation)
+      sessions_.learn(vacancy);
+    if (!holder.is_vacancy() && holder.supersedes(sessions_.newest_process_of(peer)))
+      sessions_.note_joiner(holder, /*heard_at=*/{});
   }
+  // A replacement's `join` may return on the next report, so no completion may be left to follow.
+  context_.ledger.deliver(context_.host);
 }
 
 void Views::abort(int status) {
@@ -29,6 +39,7 @@ void Views::enter(std::uint64_t number, std::span<const wire::Member> holders) {
   follow_log(holders);
   context_.ledger.excuse_views_before(number);
   number_ = number;
+  context_.peers.note_admission_by_all();
   is_over_ = false;
   broken_lives_.clear();
   departing_lives_.clear();
@@ -38,8 +49,9 @@ void Views::enter(std::uint64_t number, std::span<const wire::Member> holders) {
       messaging_.inbox().matcher().sets().note_change(holder.rank);
     }
     const Peer& peer = context_.peers.look_at(holder.rank);
+    const bool has_newcomer = !peer.member.is_vacancy() && peer.member.supersedes(holder);
     const bool is_as_logged =
-        holder.is_vacancy() ? !peer.is_live()
+        holder.is_vacancy() ? !peer.is_live() && !has_newcomer
                             : peer.member.life == holder.life && (peer.is_live() || peer.has_left);
     if (is_as_logged) continue;
     broken_lives_.insert(holder.life);
@@ -126,6 +138,7 @@ void Views::take_stock(std::span<const wire::Member> holders, bool is_asking,
   report.knows_more = std::ranges::any_of(holders, [this](const wire::Member& holder) {
     return context_.peers.member_of(holder.rank).supersedes(holder);
   });
+  if (has_met_a_keeper_ && !report.knows_more) report.acknowledgement = sessions_.acknowledgement();
   if (are_used() && is_over_) list_the_missing(holders, is_asking, report);
   if (has_every_verdict(holders, report)) report.answered_round = round_;
 }
@@ -156,11 +169,18 @@ bool Views::has_lost(const wire::Member& holder) const {
   return lost != lost_lives_.end() && lost->second == holder.life;
 }
 
+/// A few ranks call a silent peer, and their heartbeats tell the rest once it answers.
+bool Views::leaves_to_others(const Peer& peer) const {
+  return peer.state == PeerState::lost && !peer.has_left && peer.is_suspected() &&
+         has_lost(peer.member) &&
+         !Topology::is_to_ask(context_.self().rank(), peer.rank(), context_.size());
+}
+
 bool Views::reach(const wire::Member& holder, wire::ViewReport& report) {
   const Peer& peer = context_.peers.look_at(holder.rank);
   if (holder.supersedes(peer.member)) {
     await_newcomer(holder);
-  } else if (peer.member.life != holder.life) {
+  } else if (peer.member.life != holder.life || leaves_to_others(peer)) {
     report.unreachable.insert(holder.rank);
   } else if (peer.has_left) {
     report.closed.insert(holder.rank);
@@ -169,20 +189,23 @@ bool Views::reach(const wire::Member& holder, wire::ViewReport& report) {
     return peer.suspected_since > context_.now() - context_.config.lose_after() / 2;
   } else if (peer.state != PeerState::lost || !messaging_.has_leftovers(holder.rank)) {
     sessions_.begin_readmission(context_.peer(holder.rank));
+    if (context_.peer(holder.rank).is_live()) return true;
     // One that answers "not yet" is only busy, and a new one has yet to be tried in full.
     if (!peer.unadmitted && has_lost(holder)) report.unreachable.insert(holder.rank);
   }
   return false;
 }
 
-/// Calls would only slow its roll call. But if it has died in `join`, only calls can show that.
+/// Calls would only slow its `join`. But if it has died there, only calls can show that.
 void Views::await_newcomer(const wire::Member& holder) {
   Newcomer& newcomer = newcomers_[holder.rank];
   if (std::exchange(newcomer.life, holder.life) != holder.life) {
     // Each waits for the later ones, and calls from all ranks would only crowd out its own.
     for (auto& [rank, each] : newcomers_) each.since = context_.now();
   }
-  if (context_.now() - newcomer.since > context_.config.peer_timeout) sessions_.learn(holder);
+  if (context_.now() - newcomer.since > context_.config.peer_timeout &&
+      !joiners_.contains(holder.rank))
+    sessions_.learn(holder);
 }
 
 bool Views::has_operations() const {

@@ -50,6 +50,8 @@ class Views {
     if (number_ <= number) end(why);
   }
 
+  /// The replacements that the keeper hears from inside their `join`.
+  void follow_joiners(wire::RankSet joiners) { joiners_ = std::move(joiners); }
   /// The keeper asks for this rank's verdict on every holder, unless `round` is 0.
   void follow_round(std::uint64_t round);
   /// Only these ranks have not provably run since this one heard of that round.
@@ -84,6 +86,7 @@ class Views {
   /// Returns whether the session with `holder` is all that the next view needs.
   bool reach(const wire::Member& holder, wire::ViewReport& report);
   [[nodiscard]] bool has_lost(const wire::Member& holder) const;
+  [[nodiscard]] bool leaves_to_others(const Peer& peer) const;
   void await_newcomer(const wire::Member& holder);
   [[nodiscard]] bool has_operations() const;
 
@@ -103,6 +106,7 @@ class Views {
   absl::flat_hash_set<std::uint64_t> broken_lives_;
   absl::flat_hash_set<std::uint64_t> departing_lives_;
   absl::flat_hash_map<Rank, Newcomer> newcomers_;
+  wire::RankSet joiners_;
 };
 
 }  // namespace landfall::protocol

@@ -168,10 +168,13 @@ class ViewJob {
   }
 
   Outcome conclude() {
+    // The operator cannot name a rank that is still joining, and so comes back for it.
+    bool needs_the_operator = false;
     for (Duration left = time_to_settle;
          left > 0s && (left > time_to_settle - 16s || !hangs().empty()); left -= 1s) {
       if (left == 20s) end_vain_receives();
-      if (left <= time_to_settle - 16s && !has_a_majority()) declare_the_dead();
+      needs_the_operator |= left <= time_to_settle - 16s && !has_a_majority();
+      if (needs_the_operator) declare_the_dead();
       world_.run_for(1s);
     }
     if (const std::string hang = hangs(); must_go_on_ && !hang.empty())

@@ -18,6 +18,7 @@ struct Host {
   bool is_up = true;
   std::map<std::uint16_t, Socket*> listeners{};
   std::uint16_t ports_given = 0;
+  std::uint64_t calls = 0;  ///< To and from other hosts.
 
   [[nodiscard]] wire::Endpoint endpoint(std::uint16_t port) const;
   [[nodiscard]] std::string address() const { return fmt::format("10.0.0.{}", number + 1); }

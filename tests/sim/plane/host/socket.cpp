@@ -50,6 +50,10 @@ void Socket::aim_at(const wire::Endpoint& endpoint) {
 
 void Socket::connect() {
   state_ = State::connecting;
+  if (remote_host_ != nullptr && remote_host_ != &host()) {
+    ++host().calls;
+    ++remote_host_->calls;
+  }
   send({Packet::Kind::call});
 }
 
