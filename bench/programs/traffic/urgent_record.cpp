@@ -26,11 +26,16 @@ struct Record {
   std::array<std::byte, 4096 - sizeof(Clock::time_point)> rest{};
 };
 
+/// The gate also builds this against releases that have no urgent channels.
+void make_urgent_if_possible(const auto& channel) {
+  if constexpr (requires { channel.make_urgent(); }) channel.make_urgent();
+}
+
 }  // namespace
 
 Figures urgent_record(const Node& node) {
   const Channel urgent = node.channel(1);
-  urgent.make_urgent();
+  make_urgent_if_possible(urgent);
   std::vector<Record> records(node.rank() < 2 ? 1000 : 0);
   std::vector<double> waits_us(records.size());
   const auto pending = std::make_shared<std::latch>(records.size());
