@@ -75,3 +75,10 @@ So the job runs at this size, and outlives all three. But the control plane does
 4. **Changes are slow.** The drained machine could be switched off after 14 s, and the job stood still for 17 s, of which 9.4 were reading. The added rank joined after 56 s,
    and the job then stood still for 13 s.
 5. About 290 links were reported as dead and got detours, from the start on. The calm run had none.
+
+## The last questions, for release 0.6
+
+1. Between separate kernels, how do shards and urgent channels fare beside the best other library? The first run had none. Eight machines answer that: one of
+   8 cores as the fat rank, and seven of 4.
+2. The user has one rank on each machine, so a lost machine moves one rank and not 32. How long does a job of 4,096 ranks stand still when the keeper's machine, the
+   drained one and the added one each hold one rank? The week's model needs those times. It takes 128 machines for the other ranks, and five for these and the spares.
