@@ -82,3 +82,28 @@ So the job runs at this size, and outlives all three. But the control plane does
    8 cores as the fat rank, and seven of 4.
 2. The user has one rank on each machine, so a lost machine moves one rank and not 32. How long does a job of 4,096 ranks stand still when the keeper's machine, the
    drained one and the added one each hold one rank? The week's model needs those times. It takes 128 machines for the other ranks, and five for these and the spares.
+
+### Beside the other libraries
+
+Four alternating runs of 5f2184d3, in the order taken. The fat rank's host took a quarter of the time that it wanted, and the same set-up varies by a factor of two.
+UCX and ZeroMQ slept, with four lanes by peer for `fat` and a lane for records in the graph. They were not tuned on these machines. All graphs gave one digest.
+
+| `fat`, 8 cores, 7 neighbours, tasks of 50 us | Thousands of records a second | Median |
+|---|---|---|
+| Landfall | 38, 36, 57, 66 | 47 |
+| With one shard forced | 41, 50, 56, 60 | 53 |
+| With two | 34, 45, 61, 66 | 53 |
+| UCX | 63, 52, 95, 81 | 72 |
+| ZeroMQ | 41, 52, 87, 71 | 62 |
+
+| `seismic-8x4-urgent` | Seconds | The marked records' p99, ms |
+|---|---|---|
+| Landfall, with an urgent channel | 9.7, 7.4, 5.5, 4.5 | 16, 16, 8.5, 6.0 |
+| Without | 6.7, 8.6, 5.7, 5.5 | 11, 13, 11, 8.7 |
+| UCX | 5.8, 7.2, 4.4, 8.6 | 9.0, 11, 9.0, 18 |
+| ZeroMQ | 5.4, 4.9, 3.9, 6.9 | 12, 13, 8.5, 17 |
+
+**These machines show no gain from shards or urgent channels, and Landfall behind the other libraries:** UCX led `fat` in all four rounds, and ZeroMQ the graph in three.
+In the one round whose details I read, the workers were idle for four fifths of the time, and a record cost Landfall and UCX the same 34 us of CPU. So the tunnel
+bounds all of them, and what differs is how each copes with it. One of Landfall's records in the graph waited 2.4 s, where UCX's slowest took 50 ms. That is not traced.
+The other libraries had the system's congestion control.
