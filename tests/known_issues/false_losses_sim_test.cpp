@@ -45,6 +45,21 @@ TEST(FalseLoss, NotFromAMajorityThatIsAlwaysHeardLate) {
   for (const Rank rank : ranks(0, size)) script.network().machine(rank).delay = {};
 }
 
+/// The rank that closes last has lost its neighbours, has yet to call the new one, and tells
+/// nobody.
+TEST(FalseLoss, NotOfARankThatClosesAsAReplacementJoins) {
+  const KnownIssue issue(a_loss);
+  Script script({.size = 3, .config = {.watched_each_way = 1}, .physics = {.latency = 2ms}});
+  script.close(2);
+  script.run_for(90ms);
+  script.close(1);
+  script.replace(2);
+  script.close(0);
+  script.await(2, 0);
+  script.run_for(10s);
+  EXPECT_THAT(script.losses(), IsEmpty());
+}
+
 TEST(FalseLoss, NotBehindAQueueOfThreeSeconds) {
   const KnownIssue issue(a_loss);
   Script script({});

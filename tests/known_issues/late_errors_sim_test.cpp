@@ -68,6 +68,26 @@ TEST(LateError, NotForATileWhoseOnlyRelayTurnsItsSenderAway) {
     ADD_FAILURE() << violation.rule << ": " << violation.text;
 }
 
+/// A link is cut, and the only relay gets nothing but handshakes from the receiver.
+TEST(LateError, NotWhenOnlyHandshakesLeaveTheReceiver) {
+  const KnownIssue issue(late);
+  Script script({.size = 3, .physics = {.latency = 3ms}, .warm_up = 5ms});
+  script.cut(0, 1, 60s);
+  script.add_noise(0, 2, 60s, handshake_bytes);
+  const Transfer transfer = script.transfer(1, 0);
+  script.run_for(10s);
+  EXPECT_TRUE(transfer.send.done && transfer.receive.done) << "it is pending after 10 s";
+}
+
+/// No call is answered for 5.8 s. Then handshakes pass but data does not, and the error takes 8.4
+/// s.
+TEST(LateError, NotWhenASecondFaultLetsHandshakesThrough) {
+  const KnownIssue issue("error_deadline: .*was doomed", KnownIssue::Shows::rarely);
+  for (const Violation& violation :
+       run_schedule(803'220, nullptr, Scale::ordinary, true).violations)
+    ADD_FAILURE() << violation.rule << ": " << violation.text;
+}
+
 /// No dial fails. Rank 2 is heard for a moment when the cut heals, but can answer no question.
 TEST(LateError, NotWhenASwallowedDialCannotBeAskedAbout) {
   for (std::uint64_t seed = 1; seed <= 30; ++seed) {

@@ -62,6 +62,14 @@ TEST(Seeds, WithACutRightAfterAReadmissionLoseNoRevocation) {
   expect_sound(73'077'298, Scale::flows);
 }
 
+/// A path swallows tiles, and a shard's records must still pass.
+TEST(Seeds, WithShardsAndSwallowedTilesKeepEveryPromise) {
+  expect_sound(805'934, Scale::ordinary, true);
+}
+
+/// A starved rank's shard gets no turn for seconds, so its node must read for it.
+TEST(Seeds, WithAStarvedShardLoseNoPeer) { expect_sound(700'983, Scale::urgent, true); }
+
 class LargeSchedules : public testing::TestWithParam<int> {};
 
 TEST_P(LargeSchedules, KeepEveryPromise) { expect_sound(GetParam(), Scale::large); }

@@ -26,13 +26,15 @@ class Loop {
   /// Idle workers take this loop's turns. One that is stopped as it leads delays a turn until the
   /// loop's own thread checks, which it does this often.
   void share_with_workers(Duration check_period) { check_period_ = check_period; }
+  void mark_as_mover() { is_mover_ = true; }
+  [[nodiscard]] bool is_mover() const { return is_mover_; }
+  [[nodiscard]] Events poll() const;
 
   void add(Tcp& socket) { sockets_.push_back(&socket); }
   void remove(Tcp& socket) { std::erase(sockets_, &socket); }
 
  private:
   void run();
-  [[nodiscard]] Events poll() const;
 
   World& world_;
   Function<void(const Events&)> turn_;
@@ -45,6 +47,7 @@ class Loop {
   bool has_more_ =
       false;  ///< A turn that leaves work is followed by the control thread, not a worker.
   bool paused_ = false;
+  bool is_mover_ = false;
 };
 
 }  // namespace landfall::sim

@@ -9,6 +9,7 @@ Movers::Movers(World& world, const protocol::Config& config,
     : world_(world), tell_engine_(std::move(tell_engine)), bulk_(config, *this) {
   for (LoopIndex loop = 1; loop <= config.movers; ++loop) {
     loops_.emplace_back(world, [this, loop](const Loop::Events& events) { run(loop, events); });
+    loops_.back().mark_as_mover();
   }
 }
 

@@ -23,9 +23,9 @@ class Descriptor final : public protocol::Socket {
   Moved write(std::span<const iovec> from) override { return tcp_.write(from); }
   void watch(protocol::LoopIndex loop, protocol::Token token, bool writable) override {
     if (loop == protocol::urgent_loop) return tcp_.watch(loops_.end()[-2], token, writable);
-    const bool is_health = loop == protocol::health_loop;
-    if (loop != protocol::control_loop && !is_health) tcp_.mark_as_bulk();
-    tcp_.watch(is_health ? loops_.back() : loops_[loop], token, writable);
+    Loop* const watcher = loop == protocol::health_loop ? loops_.back() : loops_[loop];
+    if (watcher->is_mover()) tcp_.mark_as_bulk();
+    tcp_.watch(watcher, token, writable);
   }
   void unwatch() override { tcp_.watch(nullptr, 0, false); }
   void ignore_input(bool ignores) override { tcp_.ignore_input(ignores); }

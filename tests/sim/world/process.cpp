@@ -9,6 +9,9 @@ using protocol::Operation;
 
 namespace {
 
+/// As in `net::ShardLoop`.
+constexpr Duration longest_neglect = 10ms;
+
 protocol::Config with_shards(protocol::Config config, World& world) {
   if (!world.physics.has_shards) return config;
   config.shards = world.random.pick({0U, 2U, 2U, 3U, 4U});
@@ -69,6 +72,7 @@ void Process::take_turn(const Loop::Events& events) {
   if (listener_first) engine_.handle_listener();
   for (const Loop::Event& event : events) engine_.handle_socket(event.token, event.readable);
   if (!listener_first && has_callers()) engine_.handle_listener();
+  cover_for_late_shards();
   const bool busy = engine_.end_turn();
   movers_.dispatch();
 
@@ -105,6 +109,16 @@ bool Process::recall_shards() {
   return true;
 }
 
+/// On a starved host the node can be due whenever a shard gets a core, and so take all its turns.
+void Process::cover_for_late_shards() {
+  if (!engine_.shards().is_split()) return;
+  for (const Shard& shard : shards_) {
+    if (world_.now() - shard.last_turn_at < longest_neglect) continue;
+    for (const Loop::Event& event : shard.loop.poll())
+      engine_.links().handle_socket(event.token, event.readable);
+  }
+}
+
 void Process::take_turn_of(protocol::ShardIndex index, const Loop::Events& events) {
   protocol::Shards& shards = engine_.shards();
   Shard& shard = shards_[index - 1];
@@ -115,6 +129,7 @@ void Process::take_turn_of(protocol::ShardIndex index, const Loop::Events& event
   {
     const protocol::Shards::Scope scope(index);
     shard.is_in_turn = true;
+    shard.last_turn_at = world_.now();
     engine_.begin_turn();
     run_posted();
     for (const Loop::Event& event : events)

@@ -76,12 +76,14 @@ class Process final : public protocol::EngineHost {
     Commands mailbox{};
     bool is_in_turn = false;
     bool has_waited = false;  ///< For the node to lend it again.
+    Time last_turn_at{};
   };
 
   void take_turn(const Loop::Events& events);
   void take_turn_of(protocol::ShardIndex index, const Loop::Events& events);
   /// False if one is in its turn, which has let other threads run.
   bool recall_shards();
+  void cover_for_late_shards();
   [[nodiscard]] bool has_callers() const { return accepting_ && !station_.backlog.empty(); }
   bool send_express(protocol::Operation& send);
 
