@@ -321,7 +321,7 @@ class Agent {
     if (supervisor() != nullptr && (number == SIGUSR1 || number == SIGUSR2))
       return void(::kill(supervisor()->pid(), number));
     if (number == SIGTERM) doomed_boot_ = own_boot();
-    if (number == SIGTERM && may_be_drained()) {
+    if (number == SIGTERM && !is_leaving_ && !notice_ends_at_ && ranks_.may_be_drained()) {
       notice_ends_at_ = Clock::now() + time_to_drain_itself;
       send_farewell(Kind::notice);
     } else if (number == SIGHUP || number == SIGINT || number == SIGQUIT || number == SIGTERM) {
@@ -335,11 +335,6 @@ class Agent {
 
   void pass_on(int number) {
     if (!witness_ || !witness_->has_got(number)) ranks_.signal(number);
-  }
-
-  [[nodiscard]] bool may_be_drained() const {
-    return !setup_.is_task && setup_.variables.contains("LANDFALL_RECOVERS") && !is_leaving_ &&
-           !notice_ends_at_ && ranks_.heed_notices();
   }
 
   void leave(int number) {

@@ -62,6 +62,8 @@ void HostRanks::obey(const Message& order) {
   if (order.kind == Kind::start) return start(order);
   if (order.kind == Kind::signal) return signal(static_cast<int>(order.number));
   if (order.kind == Kind::room) note_printed(order);
+  if (order.kind == Kind::drainable) is_job_drainable_ = true;
+  if (order.kind == Kind::move) find_out_if_drainable();  // The rank's new host must know now.
   if (order.kind == Kind::move || order.kind == Kind::keeper) {
     if (order.kind == Kind::move) moves_ = moves_.substr(0, order.number) + order.text;
     if (order.kind == Kind::keeper) keeper_ = order.text;
@@ -204,6 +206,7 @@ void HostRanks::retell() {
       link_.send({Kind::output, rank, process, stream, 0, unprinted.bytes});
     if (unprinted.has_ended) link_.send({Kind::output, rank, process, stream});
   }
+  if (is_job_drainable_) link_.send({Kind::drainable});
   for (const auto& [rank, end] : last_ends_) link_.send(end);
   for (const auto& [rank, child] : children_)
     link_.send({Kind::stopped, rank, child.number, 0, child.told_stop});
@@ -248,7 +251,10 @@ void HostRanks::look_after() {
     if (std::exchange(child.told_stop, word) != word)
       link_.send({Kind::stopped, rank, child.number, 0, word});
   }
-  if (Clock::now() >= next_mending_) mend_files();
+  if (Clock::now() >= next_mending_) {
+    mend_files();
+    find_out_if_drainable();
+  }
   if (setup_.slow_after_ms > 0 && Clock::now() >= next_work_report_) report_work();
 }
 
@@ -280,9 +286,18 @@ bool HostRanks::heeds_notices(Rank rank) const {
   return notes.has(bootstrap::Note::heeds_notices);
 }
 
-bool HostRanks::heed_notices() const {
-  return std::ranges::any_of(children_,
-                             [this](const auto& each) { return heeds_notices(each.first); });
+/// The supervisor tells all agents, since a host's new processes may have yet to say it themselves.
+void HostRanks::find_out_if_drainable() {
+  if (is_job_drainable_ || setup_.is_task || !setup_.variables.contains("LANDFALL_RECOVERS"))
+    return;
+  is_job_drainable_ = std::ranges::any_of(
+      children_, [this](const auto& each) { return heeds_notices(each.first); });
+  if (is_job_drainable_) link_.send({Kind::drainable});
+}
+
+bool HostRanks::may_be_drained() {
+  find_out_if_drainable();
+  return is_job_drainable_ && !is_empty();
 }
 
 void HostRanks::signal(int signal_number) const {

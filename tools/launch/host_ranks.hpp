@@ -20,7 +20,7 @@ class HostRanks {
   /// The arguments must outlive this object. It reports over `link`.
   HostRanks(const AgentSetup& setup, Link& link, const Poller& poller);
 
-  /// For the messages from `start` to `flush`.
+  /// For the messages from `start` to `flush`, and `drainable`.
   void obey(const Message& order);
   /// Passes on output, and reports the processes that have stopped or ended.
   void look_after();
@@ -32,8 +32,8 @@ class HostRanks {
   void end_all();
   /// From now on, a process that is to start counts as ended by this signal.
   void refuse_more(int signal_number) { refusal_ = signal_number; }
-  /// Whether the program of any has said that it can be drained.
-  [[nodiscard]] bool heed_notices() const;
+  /// Whether there are any, in a job whose program has said on some host that it can be drained.
+  [[nodiscard]] bool may_be_drained();
   [[nodiscard]] bool is_empty() const { return children_.empty(); }
 
  private:
@@ -73,6 +73,7 @@ class HostRanks {
   void report_end(Rank rank, const Exit& exit);
   void report_work();
   [[nodiscard]] bool heeds_notices(Rank rank) const;
+  void find_out_if_drainable();
   void write_files();
   void mend_files();
   [[nodiscard]] std::filesystem::path file_of(Rank rank, const char* ending) const;
@@ -84,6 +85,7 @@ class HostRanks {
   std::string moves_;
   std::string keeper_;
   bool are_files_old_ = false;
+  bool is_job_drainable_ = false;
   Clock::time_point next_mending_{};
   Clock::time_point next_work_report_{};
   std::size_t cores_ = os::allowed_cores().size();

@@ -59,6 +59,9 @@ struct Message {
     copied,    ///< The answer. A file that was stored now has `number` bytes.
     resigned,  ///< It votes no more.
     work,      ///< The text is that process's `wire::Work` since the last.
+
+    // Both ways.
+    drainable,  ///< A process of the job has said that it heeds notices.
   };
 
   Kind kind = Kind::pulse;

@@ -221,6 +221,10 @@ std::optional<PoolAnswer> Pool::judge(const Drain& drain, const Scene& scene) {
   const auto is_dismissed = [&](Rank rank) { return is_leaving(rank, scene); };
   const bool is_late =
       scene.now >= drain.deadline + (std::ranges::all_of(ranks, is_dismissed) ? time_to_leave : 0s);
+  // A successor there is about to be withdrawn, or to become its rank's process.
+  const bool has_a_successor = std::ranges::any_of(state_.successions, [&](const auto& each) {
+    return std::ranges::count(drain.hosts, ranks_.host_of_successor(each.first)) > 0;
+  });
   if (drain.is_forced) {
     const bool is_in_vain = scene.job() == nullptr;
     is_closed_ |=
@@ -231,16 +235,13 @@ std::optional<PoolAnswer> Pool::judge(const Drain& drain, const Scene& scene) {
     });
     if (has_gone && !ranks.empty() && !is_closed_)
       return PoolAnswer{Outcome::failed, "its agent has gone, and its ranks have no other host"};
-    if (!ranks.empty() && !is_in_vain && !is_late && !is_closed_) return std::nullopt;
+    const bool is_in_use = !ranks.empty() || has_a_successor;
+    if (is_in_use && !is_in_vain && !is_late && !is_closed_) return std::nullopt;
     let_go(drain.hosts.front(), scene);
     if (ranks.empty()) return PoolAnswer{Outcome::done};
     if (is_closed_) return PoolAnswer{Outcome::failed, "the job ends"};
   } else if (ranks.empty()) {
-    // A successor there is about to be withdrawn, or to become its rank's process.
-    const auto is_there = [&](const auto& each) {
-      return std::ranges::count(drain.hosts, ranks_.host_of_successor(each.first)) > 0;
-    };
-    if (std::ranges::any_of(state_.successions, is_there)) return std::nullopt;
+    if (has_a_successor) return std::nullopt;
     bool have_all_gone = true;
     for (const std::string& host : drain.hosts) {
       ranks_.spares().set_aside(host).has_lost_its_agent = true;

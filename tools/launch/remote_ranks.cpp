@@ -47,6 +47,7 @@ void RemoteRanks::begin_link(Place place) {
   host.has_notice = host.is_released = host.is_leaving = host.has_resigned = false;
   if (!moves_.empty()) agents_.send(place, {.kind = Kind::move, .text = moves_});
   if (!keeper_.empty()) agents_.send(place, {.kind = Kind::keeper, .text = keeper_});
+  if (is_drainable_) agents_.send(place, {Kind::drainable});
 }
 
 Council& RemoteRanks::take_over(Ledger ledger) {
@@ -335,6 +336,8 @@ void RemoteRanks::take(Place place, const Message& message) {
       for (const Rank rank : host.running) flush.awaited.erase(rank);
     }
   }
+  if (message.kind == Kind::drainable && !std::exchange(is_drainable_, true))
+    agents_.send_to_all({Kind::drainable});
   host.has_resigned |= message.kind == Kind::resigned;
   if (take_for_successor(place, message)) return;
   if (!host.running.contains(message.rank) || ranks_[message.rank].process != message.process) {

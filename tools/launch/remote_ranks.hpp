@@ -185,6 +185,7 @@ class RemoteRanks final : public Ranks {
   std::vector<Host> hosts_;
   std::string moves_;
   std::string keeper_;
+  bool is_drainable_ = false;
   std::atomic<bool> lacks_results_ = false;
   /// Where supervisors could not print, and have handed over for that.
   std::vector<Place> unprintable_;

@@ -185,7 +185,13 @@ void Succession::work(Clock::duration has_run_for) {
 
 void Succession::start_supervisor(std::uint64_t term) {
   InputSocket input = InputSocket::open();
+  // Of the launcher's variables, an agent that ssh has started has none in its own environment.
+  Environment timeouts;
+  for (const char* name : {"LANDFALL_JOIN_TIMEOUT", "LANDFALL_PEER_TIMEOUT"}) {
+    if (setup_.variables.contains(name)) timeouts[name] = setup_.variables.at(name);
+  }
   const ProcessSpec spec{.command = {"/proc/self/exe", "agent", "--link", link_of_supervisor},
+                         .environment = timeouts,
                          .input = input.childs.get(),
                          .registry = registry_};
   supervisor_.emplace(spec);

@@ -1,14 +1,11 @@
 #!/usr/bin/env bash
 # A detached job with only --restart has SIGTERM on its supervisor's host, which has two ranks, takes logins and never reboots. The
-# next supervisor must start nothing there, and the folder must get the last step when it gives the host up.
+# next supervisor must start nothing there, and the folder must get the last step when it gives the host up, which it does
+# by the launcher's timeout.
 source "$(dirname "$0")/../harness/ssh.sh"
 on_a_pool <<'END'
 make_hosts()
-for host in range(1, len(HOSTS)):  # The next supervisor goes by the environment of its own host.
-    refuse_logins(host)
-    sh(f"sed -i 's/^SetEnv /&LANDFALL_JOIN_TIMEOUT=14 /' sshd{host}.conf")
-    start_sshd(host)
-sh(f"landfall run --detach --job-dir job --hosts hosts -n 6 --restart -- {BOTH_LEVELS}")
+sh(f"LANDFALL_JOIN_TIMEOUT=14 landfall run --detach --job-dir job --hosts hosts -n 6 --restart -- {BOTH_LEVELS}")
 job = launch("landfall attach job")
 expect(lambda: "took 12" in text(), "work after the first save")
 tell_to_end(0)
