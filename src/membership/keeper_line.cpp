@@ -151,7 +151,7 @@ bootstrap::Endpoints KeeperLine::resolve() {
   if (endpoints.empty()) throw KeeperUnreachable("cannot find the job's keeper: " + problem);
   // Each of a host's addresses that leads nowhere would delay every call.
   if (const auto first = std::ranges::find(endpoints, tried_first_); first != endpoints.end())
-    std::rotate(endpoints.begin(), first, first + 1);
+    std::rotate(endpoints.begin(), first, endpoints.end());
   return endpoints;
 }
 
@@ -277,8 +277,15 @@ std::optional<Reply> KeeperLine::send_anew(const Request& request,
   needs_a_relay_ = !is_direct_;
   // The last keeper must not take this process's end for that of a follower.
   const std::uint64_t life = call.message.greeting.sender.life;
-  if (std::exchange(keeper_, life) != life) lifeline_.reset();
-  if (is_direct_) answered_at_ = tried_first_ = call.remote;
+  const bool is_another = std::exchange(keeper_, life) != life;
+  if (is_another) lifeline_.reset();
+  if (is_direct_) {
+    answered_at_ = tried_first_ = call.remote;
+  } else if (welcome_.may_have_a_successor) {
+    // A relay does not say where it found this keeper, and wins every race against a dead address.
+    if (is_another && tried_first_ == answered_at_) sure_at_ = {};
+    if (sure_at_.port == 0 && endpoints.size() > 1) tried_first_ = endpoints[1];
+  }
   // What has ended one line may have cut the other, and left this end none the wiser.
   is_lifeline_in_doubt_ = true;
   next_lifeline_ = {};

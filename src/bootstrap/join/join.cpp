@@ -166,7 +166,17 @@ std::optional<Roster> find_founders(Joiner& joiner, const Listener& listener, bo
   // Founders find each other only there, or at the ports that the hosts file gives them.
   if (!return_to_last_port(joiner) && listener.port_conflict)
     give_up("{}", *listener.port_conflict);
-  return gather(joiner);
+  Roster roster = gather(joiner);
+  // A rank that runs already answers with the present holders. This process's copy of the log must
+  // not begin with those, or no keeper would take its reports.
+  const auto has_changed = [&](const wire::Member& place) {
+    return place.generation > 0 ||
+           (place.is_vacancy() && !joiner.tree.absent().contains(place.rank));
+  };
+  if (joiner.registry != nullptr && joiner.is_founder_in(roster) &&
+      std::ranges::any_of(roster, has_changed))
+    joiner.registry->founders(joiner, /*must_know=*/true);
+  return roster;
 }
 
 /// Joins a job that may or may not have started.

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "tests/known_issues/known_issue.hpp"
 #include "tests/sim/plane/job/run.hpp"
 
 namespace landfall::sim::plane {
@@ -37,6 +38,66 @@ TEST(TwoKeepers, LoseNoRankThatWentBackToTheOldOne) {
 
 TEST(TwoKeepers, LoseNoRankWhoseLinkToTheNewOneStaysDead) {
   const Request request{1, Episode{"wake", wake_the_old_keeper<false>}, Layout{.size = 5}};
+  EXPECT_EQ(run_schedule(request).violation, "");
+}
+
+/// Three ranks first reach the new keeper through the others. Their links to it heal, and they
+/// crash.
+void crash_after_a_relayed_move(Cluster& cluster) {
+  Scheduler& world = Scheduler::instance();
+  if (static bool was_played = false; std::exchange(was_played, true)) return;
+  const std::vector<Life*> lives = cluster.ranks();
+  const auto victims = std::span(lives).first(3);
+  Host& standby = *cluster.keeper_hosts()[1];
+  for (const Life* const life : victims)
+    cluster.network.set_path(life->process.host, standby, Path::cut);
+  cluster.cut_power(cluster.keepers().front()->host);
+  cluster.start_keeper(standby);
+  const Time moved = world.now() + 1s;
+  cluster.witness.require(cluster.await(30s, [&] { return cluster.are_working(lives, moved); }),
+                          "premise", "the new keeper has not taken over");
+  cluster.network.open_all_paths();
+  world.sleep_for(5s);
+  const std::uint64_t view = cluster.witness.newest_view();
+  for (Life* const life : victims) cluster.kill(life->process);
+  cluster.witness.require(cluster.await(12s, [&] { return cluster.witness.newest_view() > view; }),
+                          "resumes_in_time", "the keeper has not seen them crash");
+}
+
+TEST(TwoKeepers, LeaveNoRankOnARelayThatItNoLongerNeeds) {
+  const Request request{1, Episode{"move", crash_after_a_relayed_move}, Layout{.size = 5}};
+  EXPECT_EQ(run_schedule(request).violation, "");
+}
+
+/// The log names a new process for a vacant rank, which is killed in its roll call.
+template <bool IsRetired>
+void kill_a_newcomer(Cluster& cluster) {
+  Scheduler& world = Scheduler::instance();
+  if (static bool was_played = false; std::exchange(was_played, true)) return;
+  const std::vector<Life*> lives = cluster.ranks();
+  const Rank rank = *lives[0]->rank;
+  cluster.kill(lives[0]->process);
+  world.sleep_for(5s);
+  cluster.set_paused(lives[1]->process, true);
+  Life& newcomer = cluster.start_rank(rank, cluster.spare_host(), /*is_restarted=*/true);
+  world.sleep_for(4s);
+  cluster.witness.require(newcomer.joined_at == never, "premise", "it has joined");
+  cluster.kill(newcomer.process);
+  cluster.set_paused(lives[1]->process, false);
+  const Life& spare = cluster.start_spare();
+  if (IsRetired) cluster.start_retiring({rank});
+  cluster.witness.require(cluster.await(40s, [&] { return spare.joined_at != never; }),
+                          "replacements_join", "the spare has no rank");
+}
+
+TEST(ASpare, GetsARankWhoseNewProcessWasKilledInJoinOnceThatIsRetired) {
+  const Request request{1, Episode{"newcomer", kill_a_newcomer<true>}, Layout{.size = 5}};
+  EXPECT_EQ(run_schedule(request).violation, "");
+}
+
+TEST(ASpare, GetsARankWhoseNewProcessWasKilledInJoin) {
+  const Request request{1, Episode{"newcomer", kill_a_newcomer<false>}, Layout{.size = 5}};
+  const test::KnownIssue issue("the spare has no rank");
   EXPECT_EQ(run_schedule(request).violation, "");
 }
 

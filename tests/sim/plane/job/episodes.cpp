@@ -247,6 +247,50 @@ void replace_silent_hosts(Cluster& cluster) {
   world().sleep_for(8s);
 }
 
+/// A rank is started again at once, while its old process still talks to others behind a cut.
+void replace_one_behind_a_cut(Cluster& cluster) {
+  Hosts side;
+  for (int tries = 0; tries < 5 && divide(cluster, side).first.size() < 2; ++tries)
+    side = hosts_of_a_minority(cluster);
+  const auto [lost, rest] = divide(cluster, side);
+  if (lost.size() < 2) return;
+  const Time fault = begin_fault(cluster);
+  cluster.separate(side, Path::cut);
+  world().sleep_for(random().spread(1ms, 2s));
+  const Life& successor = cluster.start_rank(*random().pick_from(lost)->rank,
+                                             random().pick_from(rest)->process.host, true);
+  // The witness checks that the others there take no message of the old process's after that.
+  const auto has_joined = [&] { return successor.joined_at != never; };
+  cluster.witness.require(cluster.await(fault + time_to_take_over - world().now(), has_joined),
+                          "resumes_in_time", "{} has not joined in time", successor.process.name);
+  world().sleep_for(lease);
+}
+
+/// A cut halves the job, and the half without the keeper gets one of its own.
+void start_a_rival_keeper(Cluster& cluster) {
+  Host& sitting = keeper_of(cluster).host;
+  const auto& hosts = cluster.keeper_hosts();
+  Host& rival = *hosts[hosts[0] == &sitting ? 1 : 0];
+  const Lives lives = cluster.ranks();
+  Hosts side{&rival};
+  const auto ranks_there = [&] { return divide(cluster, side).first.size(); };
+  for (int tries = 0; tries < 20 && 2 * ranks_there() < lives.size(); ++tries) {
+    Host* const host = &random().pick_from(lives)->process.host;
+    if (host != &sitting) side.push_back(host);
+  }
+  const auto [lost, rest] = divide(cluster, side);
+  if (lost.size() != rest.size()) return;
+  catch_at_work(keeper_of(cluster));
+  const Time fault = begin_fault(cluster, /*hits_ranks=*/false);
+  cluster.separate(side, Path::cut);
+  Process& keeper = cluster.start_keeper(rival);
+  world().sleep_for(time_to_take_over);
+  // The tie goes to the sitting keeper.
+  require_standstill(cluster, lost, fault + 100ms);
+  require_resumption(cluster, rest, fault, time_to_take_over);
+  cluster.kill(keeper);
+}
+
 /// The old process still runs.
 void start_a_rank_twice(Cluster& cluster) {
   Lives rest = cluster.ranks();
@@ -311,6 +355,8 @@ std::span<const Episode> episodes() {
       Episode{"storm", storm, /*may_need_an_operator=*/true},
       Episode{"drain", drain},
       Episode{"drain_in_a_storm", drain_in_a_storm, /*may_need_an_operator=*/true},
+      Episode{"hasty_replacement", replace_one_behind_a_cut},
+      Episode{"rival_keeper", start_a_rival_keeper},
   };
   return all;
 }

@@ -13,6 +13,8 @@ struct Episode {
   std::string_view name;
   void (*play)(Cluster&);
   bool may_need_an_operator = false;
+  /// If it is the only kind, it may start the job's processes in its own way.
+  void (*found)(Cluster&) = nullptr;
 };
 
 std::span<const Episode> episodes();

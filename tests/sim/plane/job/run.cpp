@@ -60,7 +60,7 @@ struct Report {
                                      rule, text);
                     end_child(cluster.witness, report);
                   });
-  report.tally.has_finished = play_schedule(cluster, request.episode);
+  report.tally.has_finished = play_schedule(cluster, request.choice, request.episode);
   end_child(cluster.witness, report);
 }
 

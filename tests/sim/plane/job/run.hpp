@@ -13,6 +13,8 @@ struct Request {
   std::optional<Episode> episode{};  ///< Empty: the seed chooses.
   std::optional<Layout> layout{};    ///< Likewise.
   bool is_traced = false;            ///< On standard output.
+  /// The seed chooses among these. One that is kept as a test needs those that it was found with.
+  std::span<const Episode> choice = episodes();
 };
 
 struct Tally {

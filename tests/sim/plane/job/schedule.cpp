@@ -61,8 +61,6 @@ void found(Cluster& cluster) {
     if (!waiting.empty()) world().sleep_for(random().spread(10us, 1s));
   }
   if (!random().one_in(3)) random().one_in(2) ? hiccup(cluster) : crash_and_restart(cluster);
-  cluster.witness.require(await_work(cluster) && cluster.ranks().size() == cluster.layout.size,
-                          "founders_join", "the job did not begin with all its ranks");
 }
 
 std::set<Rank> ranks_without_a_process(Cluster& cluster) {
@@ -164,10 +162,12 @@ Layout choose_layout() {
           .keeper_has_ranks = random().one_in(3)};
 }
 
-bool play_schedule(Cluster& cluster, const std::optional<Episode>& only) {
+bool play_schedule(Cluster& cluster, std::span<const Episode> all,
+                   const std::optional<Episode>& only) {
   choose_physics(cluster);
-  found(cluster);
-  const auto all = episodes();
+  only && only->found != nullptr ? only->found(cluster) : found(cluster);
+  cluster.witness.require(await_work(cluster) && cluster.ranks().size() == cluster.layout.size,
+                          "founders_join", "the job did not begin with all its ranks");
   const Episode stormy = *std::ranges::find(all, &storm, &Episode::play);
   for (std::uint64_t left = random().between(1, 3); left > 0; --left) {
     const Episode episode = only.value_or(random().one_in(4) ? stormy : random().pick_from(all));

@@ -9,8 +9,9 @@ namespace landfall::sim::plane {
 /// Draws the job's shape.
 Layout choose_layout();
 
-/// Founds the job, plays a few episodes, and lets it finish. With `only`, they are all of that
+/// Founds the job, plays a few of `all`, and lets it finish. With `only`, they are all of that
 /// kind. Returns false if the faults left nothing that could go on.
-bool play_schedule(Cluster& cluster, const std::optional<Episode>& only);
+bool play_schedule(Cluster& cluster, std::span<const Episode> all,
+                   const std::optional<Episode>& only);
 
 }  // namespace landfall::sim::plane
