@@ -8,4 +8,4 @@ that a vacant rank had no session.
 
 **Fix.** A view also ends at once if a vacant rank is known to have a later process.
 
-**Test.** Seed 700451 failed before, and passes. It replays only on that code, so no lasting test has this order.
+**Test.** The seeds 700451 and 7001937 failed before, and pass. They replay only on their own code, so no lasting test has this order.
