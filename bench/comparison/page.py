@@ -93,7 +93,7 @@ README_ROWS = [
     ("Records a second on 24 cores with tasks of 150 us (more is better)", "fat", "150us"),
     ("The same with tasks of 50 us", "fat", "50us"),
     ("A seismic task graph on 8 ranks of 4 cores, s", "graph", "seismic-8x4-long"),
-    ("A record's p99 beside tiles and 16 busy cores, us", "tiles", "1x10g-16-busy"),
+    ("An urgent record's p99 beside tiles and 16 busy cores, us", "tiles", "1x10g-16-urgent"),
     ("A chain of 10,000 records, s", "graph", "record-chain"),
 ]
 
