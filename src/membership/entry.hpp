@@ -32,7 +32,7 @@ struct Entry {
   /// The `number` of a `replace` or a `retire`: what its writer knew of the processes that it ends.
   enum Deaths : std::uint8_t {
     unknown,    ///< They may still run.
-    witnessed,  ///< They have ended.
+    witnessed,  ///< They have ended, or a finished roll call has fenced them out for good.
     declared,   ///< So have all earlier processes of their ranks, on the operator's word.
   };
 

@@ -111,7 +111,8 @@ class Job {
   [[nodiscard]] std::span<const Change> changes_since(std::uint64_t count) const {
     return std::span(changes_).subspan(count);
   }
-  /// Those whose death the log does not have, until a later process of their rank is in a view.
+  /// Those whose death the log does not have, until a later process of their rank is in a view or,
+  /// in a job without views, through its roll call.
   [[nodiscard]] const std::vector<Ousted>& unwitnessed() const { return unwitnessed_; }
   /// The count at that rank's last change.
   [[nodiscard]] std::uint64_t changed_at(Rank rank) const { return changed_at_[rank]; }

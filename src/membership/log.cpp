@@ -63,11 +63,22 @@ void Log::end(Entry entry, const Judge& judge) {
 }
 
 void Log::declare_dead(const Job& job, std::span<const Rank> ranks) {
+  write_off(job, Entry::declared,
+            [&](const wire::Member& each) { return std::ranges::count(ranks, each.rank) > 0; });
+}
+
+void Log::note_fenced_out(const Job& job, const wire::Member& heir) {
+  write_off(job, Entry::witnessed, [&](const wire::Member& each) {
+    return each.rank == heir.rank && each.generation < heir.generation;
+  });
+}
+
+void Log::write_off(const Job& job, Entry::Deaths deaths,
+                    const std::function<bool(const wire::Member&)>& is_chosen) {
   append([&] {
-    Entry entry{Entry::Kind::retire, {}, Entry::declared};
+    Entry entry{Entry::Kind::retire, {}, deaths};
     for (const Ousted& ousted : job.unwitnessed()) {
-      if (std::ranges::count(ranks, ousted.process.rank) > 0)
-        entry.members.push_back(ousted.process);
+      if (is_chosen(ousted.process)) entry.members.push_back(ousted.process);
     }
     return entry.members.empty() ? std::nullopt : std::optional(entry);
   });

@@ -39,6 +39,9 @@ class Log : public History {
   void end(Entry entry, const Judge& judge = {});
   /// Enters the operator's word on the earlier processes of these ranks, where that is news.
   void declare_dead(const Job& job, std::span<const Rank> ranks);
+  /// Enters that the rank's processes before `heir` have stopped, where that is news. Only the end
+  /// of its roll call shows that.
+  void note_fenced_out(const Job& job, const wire::Member& heir);
   /// Says that this rank of the newest job, if it is retired, will have no further process.
   void close_vacancy(Rank rank);
   /// Takes that step for these ranks of the newest job: a held one is to leave, and a closed
@@ -47,6 +50,10 @@ class Log : public History {
             Plan::Deadline deadline = Plan::Deadline::max());
 
  private:
+  /// Makes a `retire` entry for those of `Job::unwitnessed` that are chosen, if there are any.
+  void write_off(const Job& job, Entry::Deaths deaths,
+                 const std::function<bool(const wire::Member&)>& is_chosen);
+
   std::shared_ptr<Storage> storage_;
 };
 

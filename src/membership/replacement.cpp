@@ -195,6 +195,7 @@ class Takeover {
     if (!roll_.has_found_job()) report_end(joiner_.self.rank);
     joiner_.revoked_channels = roll_.revoked_channels();
     await_call_backs();
+    if (job_.view().number == 0) write_off_predecessors();
     // A keeper that has been restarted may give this generation to another process.
     insist(joiner_, [this] { follow_log(); });
     // The ranks of a job with views readmit it as soon as they hear of it, which it could not serve
@@ -267,6 +268,18 @@ class Takeover {
     // The calls stand still during a question, and must get their share of the time.
     roll_.take(reply::Roll{}, Clock::now());
     next_question_ = Clock::now() + bootstrap::call_timeout;
+  }
+
+  /// Every holder now rejects them, and they have no company left. With no view to record that,
+  /// they would count against every later majority.
+  void write_off_predecessors() {
+    // Without the entry later counts are only more careful, so it is not worth a wait.
+    try {
+      log_.note_fenced_out(job_, joiner_.self);
+    } catch (const KeeperUnreachable&) {      // NOLINT(bugprone-empty-catch)
+    } catch (const bootstrap::FullFolder&) {  // NOLINT(bugprone-empty-catch)
+    }
+    roll_.follow_log();
   }
 
   /// The heartbeats tell any rank that misses this, so it is not worth a long wait.
