@@ -29,7 +29,7 @@ only the first of several costs that grow with the job and fall on one host. The
 - **A rank used to ignore the log about a peer that had closed.** With no fence to follow, it would have taken that peer's next process even after the log had ended that too.
 
 The simulator's views schedules got stuck in 12 of 5,000 seeds before these changes, and in 11 after. Its operator named the dead once, left out a rank that was still
-joining, and never came back. It now does, as the known issues tell a real one.
+joining, and never came back. It now comes back once, for that rank alone. To go on naming all the dead could hide a later hang.
 
 ## The question for separate machines
 

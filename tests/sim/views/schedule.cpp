@@ -47,7 +47,7 @@ class ViewJob {
     if (2 * lost.size() > size()) {
       expect_a_standstill(all_but(lost), random_.between(12s, 30s));
       began = world_.now();
-      declare_the_dead();
+      declare_the_dead(all_but({}));
     }
     world_.run_for(time_to_resume);
     for (const Program& program : programs_) {
@@ -168,13 +168,19 @@ class ViewJob {
   }
 
   Outcome conclude() {
-    // The operator cannot name a rank that is still joining, and so comes back for it.
-    bool needs_the_operator = false;
+    // The operator cannot name a rank that is still joining, and so comes back for that one alone.
+    std::set<Rank> put_off;
     for (Duration left = time_to_settle;
          left > 0s && (left > time_to_settle - 16s || !hangs().empty()); left -= 1s) {
       if (left == 20s) end_vain_receives();
-      needs_the_operator |= left <= time_to_settle - 16s && !has_a_majority();
-      if (needs_the_operator) declare_the_dead();
+      if (left <= time_to_settle - 16s && !has_a_majority()) {
+        declare_the_dead(all_but({}));
+        put_off = joining_;
+      }
+      std::vector<Rank> due;
+      std::ranges::set_difference(put_off, joining_, std::back_inserter(due));
+      for (const Rank rank : due) put_off.erase(rank);
+      if (!due.empty()) declare_the_dead(due);
       world_.run_for(1s);
     }
     if (const std::string hang = hangs(); must_go_on_ && !hang.empty())
@@ -228,16 +234,17 @@ class ViewJob {
         .is_reached();
   }
 
-  /// As `landfall retire --dead --last-commit` does, for the ranks of which no process is left.
-  void declare_the_dead() {
+  /// As `landfall retire --dead --last-commit` does, for those of which no process is left.
+  void declare_the_dead(const std::vector<Rank>& ranks) {
     std::vector<Rank> dead;
-    for (Rank rank = 0; rank < size(); ++rank) {
+    for (const Rank rank : ranks) {
       const auto is_left = [rank](const Program& each) {
         return each.self().rank == rank && each.is_running();
       };
       if (std::ranges::none_of(programs_, is_left) && !joining_.contains(rank))
         dead.push_back(rank);
     }
+    if (dead.empty()) return;
     world_.trace("the operator says that {} are dead", fmt::join(dead, " "));
     log_.refresh();
     // That would not be true of a keeper with an old log.
