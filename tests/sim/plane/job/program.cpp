@@ -112,7 +112,7 @@ class Program {
 int run_program(Options options, const Plan& plan, Life& life, Witness& witness) {
   options.log_level = LogLevel::info;
   options.log_sink = [&life](LogLevel, std::string_view text) {
-    world().trace("{} logs: {}", life.process.name, text);
+    Witness::note_log_line(life, text);
   };
   ThreadPool pool;
   const Node node = Node::join(options, pool);

@@ -36,9 +36,19 @@ void Witness::note_join(Life& life, Rank rank, std::uint32_t generation) {
             "one_holder", "{} and {} both joined as {}.{}", other.process.name, life.process.name,
             rank, generation);
   }
+  for (Life& old : lives) old.was_outvoted |= old.rank == rank && is_outvoted(old);
   life.rank = rank;
   life.generation = generation;
   life.joined_at = world().now();
+}
+
+void Witness::note_log_line(Life& life, std::string_view text) {
+  constexpr std::string_view loss = "lost rank ";
+  world().trace("{} logs: {}", life.process.name, text);
+  if (text.starts_with("this process has been replaced or retired"))
+    life.deposed_at = world().now();
+  if (text.starts_with(loss) && text.ends_with("says the job's log"))
+    life.given_up.insert(static_cast<Rank>(std::stoul(std::string(text.substr(loss.size())))));
 }
 
 void Witness::note_view(Life& life, const View& view) {
@@ -52,6 +62,7 @@ void Witness::note_view(Life& life, const View& view) {
           "{} got view {}, which is not for it", name, number);
   life.view = number;
   life.view_began = world().now();
+  life.given_up.clear();
   const auto [first, is_new] = views_.emplace(number, seen);
   require(first->second.generations == seen.generations &&
               place_of(first->second.committed) == place_of(seen.committed),
@@ -85,6 +96,17 @@ void Witness::check_succession(std::uint64_t earlier, std::uint64_t later) const
   }
 }
 
+bool Witness::is_outvoted(const Life& old) const {
+  if (old.deposed_at == never || !is_in_newest_view(old)) return false;
+  int lead = 0;
+  for (const Life& life : lives) {
+    if (!life.is_running() || !is_in_newest_view(life)) continue;
+    lead += life.deposed_at == never && life.given_up.contains(*old.rank) ? 1 : -1;
+  }
+  return lead >= 0;
+}
+
+/// Each change needs most of the holders before it, and several may come between two views.
 void Witness::check_majority(std::uint64_t number) const {
   const auto before = views_.find(number - 1);
   if (before == views_.end()) return;
@@ -92,7 +114,7 @@ void Witness::check_majority(std::uint64_t number) const {
   const auto ousted = std::ranges::count_if(lives, [&](const Life& life) {
     // One that leaves as planned ends its sessions first, and may be slow to exit.
     return life.is_running() && life.joined_at != never && life.consents.empty() &&
-           is_member(before->second, *life.rank, life.generation) &&
+           !life.was_outvoted && is_member(before->second, *life.rank, life.generation) &&
            !is_member(view, *life.rank, life.generation);
   });
   require(ousted <= std::ssize(view.generations), "only_a_majority",
@@ -156,6 +178,12 @@ void Witness::note_message(Life& life, const Stamp& stamp) {
                 stamp.sent_at < heir.joined_at,
             "old_incarnation", "{} heard {}.{} after {} had joined", life.process.name, stamp.rank,
             stamp.generation, heir.process.name);
+  }
+  for (const Life& sender : lives) {
+    require(sender.rank != stamp.rank || sender.generation != stamp.generation ||
+                stamp.sent_at <= sender.deposed_at,
+            "only_a_majority", "{} went on after it had heard that it was out",
+            sender.process.name);
   }
   if (life.view == 0 || stamp.sent_at < life.view_began) return;
   for (const auto& [number, view] : views_) {

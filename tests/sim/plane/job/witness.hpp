@@ -22,6 +22,12 @@ struct Life {
   /// The commits, by view and number, that were made to do without it.
   std::set<std::pair<std::uint64_t, std::uint64_t>> consents{};
   bool has_left_as_planned = false;
+  /// When it heard that it no longer holds its rank.
+  Time deposed_at = never;
+  /// The ranks whose processes it has given up on the log's word, since its view began.
+  std::set<Rank> given_up{};
+  /// Its replacement was a change of its own, and the witness has counted the majority for that.
+  bool was_outvoted = false;
 
   [[nodiscard]] bool is_running() const { return !process.status; }
 };
@@ -55,6 +61,7 @@ class Witness {
   }
 
   void note_join(Life& life, Rank rank, std::uint32_t generation);
+  static void note_log_line(Life& life, std::string_view text);
   void note_view(Life& life, const View& view);
   void note_commit(const Life& life, std::uint64_t number, const Error& error);
   /// Before a commit that is made with that notice.
@@ -84,6 +91,8 @@ class Witness {
 
   static Place place_of(const std::optional<Commit>& commit);
   void check_succession(std::uint64_t earlier, std::uint64_t later) const;
+  /// Whether it knows that it is out, and half of the view's running members stay and know it too.
+  [[nodiscard]] bool is_outvoted(const Life& old) const;
   void check_majority(std::uint64_t number) const;
   void check_departure(const Life& life) const;
   void check_commit(Place place, bool has_succeeded, std::uint64_t view) const;
