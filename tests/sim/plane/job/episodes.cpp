@@ -287,7 +287,10 @@ void start_a_rival_keeper(Cluster& cluster) {
   world().sleep_for(time_to_take_over);
   // The tie goes to the sitting keeper.
   require_standstill(cluster, lost, fault + 100ms);
-  require_resumption(cluster, rest, fault, time_to_take_over);
+  // One that hears only its own host first waits 30 s, as it may be the one that is cut off.
+  const bool is_alone = divide(cluster, {&sitting}).first.size() == rest.size();
+  require_resumption(cluster, rest, fault, time_to_take_over + (is_alone ? 30s : 0s));
+  require_standstill(cluster, lost, fault + 100ms);
   cluster.kill(keeper);
 }
 
