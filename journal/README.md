@@ -123,7 +123,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [The failures in large simulated schedules](large-schedules.md)
 - [The checks of 0.4](checks-of-0.4.md)
 - [The promises, checked on 0.4](promises-checked-on-0.4.md) and [on 0.6](promises-checked-on-0.6.md)
-- [Old programs, old files and bad input, before 0.4](compatibility-of-0.4.md)
+- [Old programs, old files and bad input, before 0.4](compatibility-of-0.4.md), and [before 0.6](compatibility-of-0.6.md)
 - [Halving the manual](the-manual.md)
 
 ## Measuring

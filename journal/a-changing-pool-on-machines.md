@@ -63,6 +63,8 @@ These are three single runs of d476e439, with an agent started on each machine. 
 | With `--min-ranks` alone | 45.9 s, after 16.3 s to start. The digest was `ade11f274c1b061b`, and the status 0. A record took 2.2 ms, and 23 at the p99 |
 | The same with a checkpoint every 8 s, the first machine destroyed, a drain and an addition | The same digest after 107 s, on 4,033 ranks. Every agent that stayed gave 0 |
 
+One rank gives the same digest, in 159 s with `--work-scale 0.001`, which changes no digest.
+
 So the job runs at this size, and outlives all three. But the control plane does not yet do so in good time:
 
 1. **Moving a host's ranks makes a storm.** One machine was retired at the start; its host had taken about half of its cores. Each of its 32 successors then called all 4,096 ranks,
