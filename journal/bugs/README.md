@@ -25,6 +25,7 @@ names, so search the whole page too.
 - [`landfall chaos` excused hangs as the lateness of its workers](record-R39-chaos-excused-too-much.md)
 - [Nine parsers had no fuzzer](record-R48-unfuzzed-parsers.md)
 - [Two excuses of the history's checker had no planted fault](record-R69-excuses-of-the-history.md)
+- [The simulator took two changes of holders for one](sim-two-changes-taken-for-one.md)
 - [A test of exhausted memory failed by chance, in three ways](tests-address-space-limit-below-use.md)
 - [A test's cut of 20 s lasted for 47](tests-cut-of-64-hosts-lasts-too-long.md)
 
@@ -188,6 +189,8 @@ names, so search the whole page too.
 - [In C, a save's `released` could run after its context had been freed](c-released-outlives-its-context.md)
 - [A save that fails deletes a backup's lone draft (open)](drafts-01-failed-save-deletes-a-lone-draft.md)
 - [A job that was told to end lost the work since its last save to the folder](drains-01-last-save-misses-the-folder.md)
+- [A host with SIGTERM left at a save that was only in memory, and the job then failed](drains-02-host-with-nowhere-to-go.md)
+- [A rank was restarted on a host with SIGTERM, and a job's only rank had no last save](drains-restart-on-a-doomed-host.md)
 - [A save whose files failed at their close was confirmed](failed-close-was-confirmed.md)
 - [A save was confirmed although one rank's writes stayed private](folders-01-private-writes.md)
 - [Ranks that left early, without `finish`, failed the job](folders-05-early-leavers.md)
@@ -239,6 +242,8 @@ names, so search the whole page too.
 - [A save behind an interrupted restore got invalid_argument](queued-save-got-invalid-argument.md)
 - [A rank that was lost while `finish` cleared the folder gave status 0](rank-lost-while-finish-clears-the-folder.md)
 - [The replacement of a rank that had closed was offered no copies](recoveries-01-restarted-leaver-gets-no-copies.md)
+- [A restart hid a loss during `finish`, or did all the work again](restart-hides-a-loss-in-finish.md)
+- [A resume went back to the folder's checkpoint, and did not tell the program](resume-hides-a-step-back.md)
 - [`landfall retire` destroyed a checkpoint in memory](retire-takes-the-last-copies.md)
 - [A save after a failed restore deleted the checkpoint](save-after-a-failed-restore.md)
 - [A save was confirmed in a folder that was not shared](saves-01-unshared-folder.md)
@@ -292,6 +297,7 @@ names, so search the whole page too.
 - [`status` reported the old process of a replaced rank](new-status-of-a-replaced-process.md)
 - [`status DIR` used an exported secret file](new-status-secret.md)
 - [A kill cut a trace short, and the status was 0](operator-06-kill-cuts-a-trace.md)
+- [`top` said "has more work" of a rank with the same tasks as the rest](top-guesses-more-work.md)
 
 ## The launcher
 
@@ -299,6 +305,7 @@ names, so search the whole page too.
 - [The launcher dropped output on a non-blocking pipe](121-output-on-nonblocking-pipe.md)
 - [`run --hosts` accepted a secret file that all could read](128-hosts-open-secret.md)
 - [`run --hosts` waited for ever for a host that had died](146-host-dies-under-ssh.md)
+- [One of several added hosts stayed a spare, beside a vacant rank](addition-forgets-an-earlier-one.md)
 - [A rank was moved to a spare that had been drained](drains-02-drained-spare-gets-a-rank.md)
 - [After a takeover, `add` waited for the agent of a drained host](drains-03-add-waits-for-an-old-agent.md)
 - [A spare took a living script's rank, or failed before its stage began](gates-03-spares-between-stages.md)
@@ -381,6 +388,7 @@ names, so search the whole page too.
 - [The wrong rank was retired: the first to notice a cut, or the last to notice its end](keeper-17-mixed-timeouts.md)
 - [`no_keeper` came after up to 16 s](keeper-18-no-keeper-comes-late.md)
 - [The keeper now and then missed a crash](keeper-crash-before-the-mark.md)
+- [Ranks put nobody through to the keeper, if its first answer had been lost](keeper-relays-never-learned-its-address.md)
 - [A keeper on the small side of a cut retires the large one](keeper-retires-the-larger-side.md)
 - [A copy of the folder from before the first view split the job](keepers-01-early-copy-splits.md)
 - [A commit ended up to 16.5 s after a cut](keepers-02-commit-ends-late.md)
@@ -416,10 +424,12 @@ names, so search the whole page too.
 - [Restarts were told that the job had ended, while its other ranks waited in `join`](new-roster-died-with-its-holders.md)
 - [A tomography job failed although its result was complete](new-tomography-late-replacement.md)
 - [A host with SIGTERM was drained again and again, until the job had no restart left](notice-spends-all-restarts.md)
+- [Processes that were replaced long ago kept two replacements out](old-evictions-block-replacements.md)
 - [An old keeper put back an entry that the job had gone on without](old-keeper-puts-back-its-own-entry.md)
 - [One crash used up all restarts while the job folder was full](operations-01-full-folder-spends-restarts.md)
 - [A backup that was restored under a running keeper left a gap in the log](operator-13-restored-folder-stays-old.md)
 - [A restored backup named a dead keeper for good](operator-14-restored-folder-hides-keeper.md)
+- [The operator's word is refused beside a second keeper and an old folder](operator-reads-an-old-folder-beside-a-standby.md)
 - [A replacement behind a damaging link joined late](paths-05-the-one-relay-of-a-silent-call.md)
 - [A pending commit was entered again in the next view, and a real one was then lost](pending-commit-enters-the-next-view.md)
 - [A stale stage barred later ones, and misled `retire`](pledges-01-stale-stage.md)
@@ -427,6 +437,7 @@ names, so search the whole page too.
 - [A late keeper gave no first view once most founders were restarted](pledges-03-restart-under-a-late-keeper.md)
 - [A rank that closed and then failed was never left out or replaced](public-08-closed-then-failed.md)
 - [A rank that was lost after the final commit gave status 0](rank-lost-after-the-final-commit.md)
+- [Ranks stayed on a relay to a new keeper](ranks-stayed-on-a-relay-to-a-new-keeper.md)
 - [Ranks went back to an old keeper that woke, and its successor retired them](ranks-went-back-to-a-keeper-that-woke.md)
 - [Commands and spares had no detour to the keeper](record-R31-commands-take-no-detour.md)
 - [`retires_the_fewest` excused the partner of a victim's dead link](record-R65-either-end-of-a-dead-link.md)
@@ -458,6 +469,8 @@ names, so search the whole page too.
 - [A stopped rank on a healthy host was never restarted](user-06-stopped-rank-not-restarted.md)
 - [One fault after another started the clock again](verdict-03-each-step-had-its-own-clock.md)
 - [A view began just as a verdict on one of its members fell](views-01-view-begins-as-a-verdict-falls.md)
+- [A newcomer that came just as a view began was never let in](views-a-newcomer-as-a-view-began.md)
+- [A cut of the keeper for under 5 s failed a commit](views-keepers-hiccup-failed-a-commit.md)
 
 ## Joining and stages
 
@@ -474,6 +487,7 @@ names, so search the whole page too.
 - [A hiccup at a stage's deadline, or an old log, fails a join (open)](blames-02-faults-at-a-joins-deadline.md)
 - [The new limit on joins held up urgent and healthy gets](blocks-01-join-limit-holds-gets.md)
 - [A `std::new_handler` that was set after `join` made a shortage fatal](core-14-later-new-handler.md)
+- [A newcomer that died in `join` keeps its rank from the spares](dead-newcomer-keeps-a-rank-from-spares.md)
 - [An empty folder meant both not begun and finished](empty-folder-meant-two-things.md)
 - [Status 3 became 79 if a shared library's constructor had joined](exits-07-status-lost-after-early-join.md)
 - [A folder that 0.4 left after two kills was refused](folders-04-released-folder-refused.md)
@@ -487,6 +501,7 @@ names, so search the whole page too.
 - [The next stage missed a rank that had moved between stages](leftovers-04-moved-ranks.md)
 - [Two programs that are given one name become one job](leftovers-08-programs-of-one-name.md)
 - [With a hosts file and no rank, a process ran alone](new-hosts-without-rank.md)
+- [SIGTERM killed a rank that had just moved, and the job failed with an old folder](notice-finds-a-new-rank.md)
 - [A hung job folder hung `next_view` and `close`](public-09-hung-folder-hangs-views.md)
 - [A job folder that had lost files was taken for a new one](public-10-damaged-folder-taken-for-new.md)
 - [A link that damages packets kept ranks from joining](record-04-damage-ends-the-search.md)
@@ -570,6 +585,7 @@ names, so search the whole page too.
 - [`exit` from several callbacks at once crashed](new-exit-from-many-callbacks.md)
 - [`exit` did not end while a peer kept sending](new-exit-under-traffic.md)
 - [A second job evicted the first after an exit code of 255](new-second-job-evicts-by-exit-code.md)
+- [A job that said that it would fail gave status 0](obliging-ranks-give-status-0.md)
 - [A member that closed left parts with one copy](public-02-closed-member-halves-a-checkpoint.md)
 - [A forked child hung in `exit` under AddressSanitizer](record-R70-fork-under-a-sanitizer.md)
 - [The tomography example exited with 0 unfinished](saves-19-tomography-succeeds-unfinished.md)
@@ -602,6 +618,7 @@ names, so search the whole page too.
 - [Founders counted for both sides of a cut](copies-01-founders-counted-twice.md)
 - [A cut of 4.6 s gave `no_keeper`](everything-02-short-cut-gives-no-keeper.md)
 - [A slow connection lost half of a committed result](gates-01-slow-ssh-loses-result.md)
+- [A late founder began its copy of the log with the wrong roster](late-founder-began-its-log-wrongly.md)
 - [A majority that is always heard just too late hangs every receive](late-majority-hangs.md)
 - [A job that had lost every rank began again](launcher-03-job-starts-afresh.md)
 - [Lost standard error was no failure](launcher-05-lost-errors.md)
@@ -668,6 +685,7 @@ names, so search the whole page too.
 - [An idle peer cost over a kilobyte](new-idle-memory.md)
 - [`~ThreadPool` let idle workers go while a job still waited for another](new-pool-ends-early.md)
 - [A strided or two-dimensional container was taken for contiguous elements](new-strided-buffer.md)
+- [A host whose rank was left out was never used again](pool-host-is-never-used-after-its-rank-was-left-out.md)
 - [A null buffer let later messages into the wrong receives](public-01-null-buffer-shifts.md)
 - [SIGTERM to all processes kept ranks from saving](public-12-sigterm-ends-the-keeper.md)
 - [R63: a record waited for a thread's start for each slow buffer](record-R63-a-thread-for-each-slow-buffer.md)
@@ -754,7 +772,9 @@ names, so search the whole page too.
 - [Slow, stale and local names kept a job from starting](156-names.md)
 - [C's options did not override the environment](159-c-options-override.md)
 - [A firewall's resets passed for a crash](R29-resets-pass-for-a-crash.md)
+- [Eight fresh schedules with shards failed](eight-schedules-with-shards.md)
 - [A failure that `main` returns past its node becomes 79 (open)](endings-11-return-3-becomes-79.md)
+- [A first host that had rebooted founded a second job](first-host-founds-a-second-job.md)
 - [Five regressions from the adapters' last fixes](frames-five-regressions.md)
 - [An idle peer passed a kilobyte again](idle-peer-passes-a-kilobyte-again.md)
 - [An `operator new` that calls no handler makes a shortage fatal (open)](known-new-without-a-handler.md)
@@ -768,9 +788,11 @@ names, so search the whole page too.
 - [On NFSv3, a waiting process never saw a file](nfsv3-misses-a-file.md)
 - [A lone rank's second program never ran](operator-04-lone-rank-skips-a-program.md)
 - [A dropped `Pending` still hid three kinds of failure](programs-05-dropped-pending-hides-failures.md)
+- [ThreadSanitizer reported races in a correct program with shards or urgent channels](sanitizer-misses-shards-and-the-urgent-lane.md)
 - [A shard's call could wait for the next tick](shard-calls-a-dozing-node.md)
 - [An outage of 20 s ended a job that followed the manual](sites-12-switch-outage-ends-job.md)
 - [An outage of 22 to 30 s could end ranks](sites-15-outage-near-the-deadline.md)
+- [A slow host was kept if few of its ranks were busy](slow-host-of-many-ranks-is-kept.md)
 - [A job stayed slower after its first recovery](slower-after-a-recovery.md)
 - [A request released its handle before the wait](solvers-05-request-frees-handle.md)
 - [A gap in the log was never mended, and was written into](standby-06-gaps-in-the-log.md)

@@ -190,6 +190,7 @@ class ViewJob {
     for (Program& program : programs_) program.crash(Station::State::gone);
     world_.run_for(joining_.empty() ? 8s : join_timeout + 8s);
     return {.violations = stage_.verdict.violations,
+            .longest_wait = {},
             .events = world_.events(),
             .simulated = world_.now() - World::dawn};
   }
