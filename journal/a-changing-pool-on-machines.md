@@ -109,3 +109,32 @@ UCX and ZeroMQ slept, with four lanes by peer for `fat` and a lane for records i
 In the one round whose details I read, the workers were idle for four fifths of the time, and a record cost Landfall and UCX the same 34 us of CPU. So the tunnel
 bounds all of them, and what differs is how each copes with it. One of Landfall's records in the graph waited 2.4 s, where UCX's slowest took 50 ms. That is not traced.
 The other libraries had the system's congestion control.
+
+### One rank on each machine that comes or goes
+
+Two runs of f858b78d, with the graph of 4,096 ranks and a checkpoint every 8 s. The first view began 28 s after the agents' start.
+
+| First run | Seconds after the keeper's machine fell silent |
+|---|---|
+| Another agent has taken over | 4.5 |
+| Rank 0 is moved to a spare | 10.6 |
+| Work resumes, after 4.9 s of reading | **20.5** |
+
+The silence is dated by the ranks' 7.7 s without an answer. The digest was `ade11f274c1b061b` after 84.8 s, no link got a detour, and no other rank was lost.
+My script waited at the wrong machine for the new supervisor, so the graph had ended before the drain and the addition. A second run had those two.
+
+I gave the machines back before I saw that the second run's main log had been too large to fetch. So **its digest is unknown**: all 130 agents whose logs I have,
+and that were not drained, gave 0. Its stalls come from the median machine's load, in samples of 2 s.
+
+| Second run | |
+|---|---|
+| SIGTERM to an agent, until it exits | 7.9 s |
+| The job then stands still | About 11 s |
+| An agent starts, until the job stops for it | 6 s |
+| The job then stands still | About 12 s |
+
+**After the addition the job ran at half speed for 75 s, to its end.** The median machine used 2.0 cores and not 3.7. The new rank's machine got 100,000 packets a second, where
+the spare with one rank got 2,600. Probably the replay gives a new rank a little of every other rank's work, so that it talks to all of them and its tunnel is the limit.
+It should take whole shares from a few. That is in the known issues.
+
+With the stall of 11 s, the week's model gives 89.2% on 4,096 owned machines, and 28% on spot ones.

@@ -102,3 +102,7 @@ The 183 older scenarios ran on four cores of a busy host, at first four at a tim
 
 The rows above that say so; detached jobs, ssh, Slurm and `landfall add`, which have fault scripts; the eviction of slow hosts;
 a full or slow disk; more than 13 ranks or one machine.
+
+## Repeated after the fixes
+
+`tests/scenarios/promises` held in all 39 runs at ba2debb2, on 8 cores, with history seed 7 among them. It caught all 60 planted records.
