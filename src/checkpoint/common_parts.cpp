@@ -39,14 +39,14 @@ std::vector<Pinned> get_all(const Group& group, std::span<const BlockName> names
 }  // namespace
 
 CommonParts::Published::~Published() {
-  for (const BlockKey key : keys_) store_.withdraw(key);
+  for (const BlockKey key : keys_) group_.store().withdraw(key);
 }
 
 void CommonParts::Published::add(const ImageName& name, const KeptPart& kept) {
   const Pinned packed =
       fill_memory(kept.packed_size(), [&](std::span<std::byte> all) { kept.read_packed(0, all); });
-  store_.publish(keys_.emplace_back(name.key()), packed,
-                 detail::Waking(detail::any_sleeper(), [packed](const Completion&) {}));
+  group_.store().publish(keys_.emplace_back(name.key()), packed,
+                         detail::Waking(detail::any_sleeper(), [packed](const Completion&) {}));
 }
 
 CommonParts::CommonParts(Group& group, const Label& label, std::vector<CommonPart> parts,

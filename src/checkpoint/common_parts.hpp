@@ -27,14 +27,14 @@ class CommonParts {
   /// Lends parts to the store, and takes them back even if the exchange fails.
   class Published {
    public:
-    explicit Published(const Store& store) : store_(store) {}
+    explicit Published(const Group& group) : group_(group) {}
     Published(const Published&) = delete;
     ~Published();
 
     void add(const ImageName& name, const KeptPart& kept);
 
    private:
-    const Store& store_;
+    const Group& group_;  ///< One that works aside has no store, and publishes nothing.
     std::vector<BlockKey> keys_;
   };
 
@@ -45,7 +45,7 @@ class CommonParts {
   std::vector<CommonPart> parts_;
   std::vector<std::uint64_t> cargo_;
   std::map<PartId, std::span<std::byte>> carried_;  ///< Their packed forms, in `cargo_`.
-  Published published_{group_.store()};
+  Published published_{group_};
 };
 
 }  // namespace landfall::checkpoint
