@@ -4,7 +4,7 @@
 # `retire` must find it.
 source "$(dirname "$0")/../harness/agents.sh"
 list_hosts 7
-export STEPS=300 WATCHES=1
+export STEPS=300 WATCHES_FROM=3
 options=(--restart --min-ranks 3 --spare-hosts 2 --job-dir job)
 for host in 1 2 3 4 5 6 7; do start_agent $host; done
 expect agent1.log '^\[1\] view 1 of 5'

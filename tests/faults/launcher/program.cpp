@@ -2,6 +2,7 @@
 // After `join`, each leaves its process id in the file `joined.RANK`.
 #include <unistd.h>
 
+#include <climits>
 #include <csignal>
 #include <cstdio>
 #include <fstream>
@@ -9,6 +10,7 @@
 #include <latch>
 #include <map>
 #include <thread>
+#include <utility>
 
 using namespace landfall;
 using namespace std::chrono_literals;
@@ -95,7 +97,8 @@ int talk(const Node& node) {
   return 0;
 }
 
-// STEPS steps of 50 ms in views, with a commit after each. Rank WATCHES marks a notice.
+// STEPS steps of 50 ms in views, with a commit after each. Rank 1 marks a notice from view
+// WATCHES_FROM on. Once any rank has asked for one, the whole job counts as heeding them.
 int commits(const Node& node) {
   in_views(node, [&](const View& view) {
     std::printf("view %lu of %zu\n", view.number(), view.members().size());
@@ -104,7 +107,8 @@ int commits(const Node& node) {
       sleep_for(50ms);
       barrier(view.collectives());
       commit(view, ++step);
-      if (node.rank() == number("WATCHES", -1) && view.notice()) mark("notice", node.rank());
+      const bool watches = std::cmp_greater_equal(view.number(), number("WATCHES_FROM", LONG_MAX));
+      if (node.rank() == 1 && watches && view.notice()) mark("notice", node.rank());
     }
   });
   mark("part", node.rank());
