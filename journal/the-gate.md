@@ -275,3 +275,95 @@ Worse than 4b0cafc5's medians on another, quiet host, and to be run again: `seis
 | `link-out-8x4`, s | 1.89, 1.85, 1.94 | 1.81, 1.80, 1.84 | **-4%, a gain** |
 
 The loss of `one-tag-one-peer` is not traced. Timing 4976dc7c would say whether it came before the work on the shards, or with it.
+
+## 0.5 against 0.6
+
+Release 0.5 (3628c505) against 94fc5dd7, in three alternating passes on 32 cores of AMD EPYC. 0.5 has no `fat` benchmark, so the `fat-*` rows and `one-tag-one-peer` ran
+b12d0ef8, which adds it to 0.5's engine. Nor has it the case of `tiles-urgent`. No other run failed.
+
+The cores waited for the hypervisor for 0.9 to 3.6 s in passes 1 and 3, and for 639 and 535 s in pass 2, which says little about either version. A † marks a run that lost
+over 0.3 of a core. "Change" is 0.6's mean over 0.5's in passes 1 and 3. It has a verdict where the runs lie apart and it exceeds the figure's noise. By its own rule, over all three
+passes, the gate marked no loss.
+
+|Row|0.5: passes 1, 3|0.6: passes 1, 3|Pass 2, starved: 0.5, 0.6|Change|
+|---|---|---|---|---|
+|`seismic-8x4-long`, s|6.02, 5.89|5.96, 5.83|7.91†, 9.44†|0.99|
+|Its p99 ms|2.69, 2.43|2.36, 2.16|5.31†, 6.75†|0.88|
+|`seismic-2x16-long`, s|5.71, 5.71|5.76, 5.75|10.8†, 9.96†|1.01|
+|Its p99 ms|1.66, 1.62|4.19, 3.93|5.05†, 6.36†|2.48, **worse**|
+|`seismic-urgent`, s|2.27, 2.31|2.29, 2.31|3.56†, 3.8†|1.00|
+|Its p99 ms|2.23, 2.49|0.447, 0.467|6.23†, 3.05†|0.19, better|
+|`cg-8x4`, s|1.73, 1.73|1.74, 1.76|5.72†, 5.06†|1.01|
+|`cg-2x16`, s|1.96, 1.92|1.51, 1.49|4.55†, 3.62†|0.77, better|
+|`multigrid-8x4`, s|1.82, 1.8|1.75, 1.74|5.11†, 3.6†|0.96, better|
+|`halo-8x4`, s|1.23, 1.21|1.21, 1.21|2.78†, 2.73†|0.99|
+|`sweep-8x4`, s|1.36, 1.33|1.32, 1.34|2.74†, 2.54†|0.99|
+|`tiled-cholesky-8x4`, s|1.36, 1.36|1.35, 1.35|1.94†, 1.59†|0.99|
+|`multifrontal-8x4`, s|0.947, 0.941|0.934, 0.925|1.59†, 1.48†|0.98|
+|`link-out-8x4`, s|1.87, 1.82|1.8, 1.8|2.02, 1.9|0.98|
+|`popular-tiles`, s|1.4, 1.39|1.31, 1.34|2.32†, 1.71†|0.95, better|
+|`fat-150us`, k/s|136, 110|221, 219|67.5†, 154†|1.79, better|
+|Its p99 ms|257, 327|1.74, 1.88|469†, 110†|0.006, better|
+|`fat-50us`, k/s|74.2, 81.1|510, 526|68.4†, 280†|6.67, better|
+|`fat-64-peers`, k/s|77, 74.2|208, 208|51.4†, 155†|2.75, better|
+|`fat-tiles`, k/s|91.9, 97.6|173, 170|71†, 124†|1.81, better|
+|Its Gbit/s|24.5, 19.3|25, 25|11.3†, 14.6†|1.14, better|
+|`fat-blocks`, k/s|16.2, 20.3|25.9, 25.4|8.94†, 19.3†|1.41, better|
+|`fat-one-tag`, k/s|124, 125|205, 204|71†, 162†|1.64, better|
+|`fat-recovered`, k/s|137, 134|220, 221|67.2†, 190†|1.63, better|
+|`fat-graph`, s|2.61, 2.61|1.45, 1.45|4.46†, 1.89†|0.56, better|
+|`one-tag-one-peer`, M/s|0.8, 0.761|0.809, 0.796|0.499, 0.63|1.03|
+|`chain-record`, s|0.951, 0.935|0.883, 0.886|1.44, 1.14|0.94, better|
+|`chain-70k`, s|0.465, 0.467|0.406, 0.402|0.603, 0.465|0.87, better|
+|`chain-200k`, s|0.418, 0.422|0.421, 0.388|0.637, 0.548|0.96|
+|`chain-1700k`, s|0.65, 0.673|0.653, 0.631|0.749, 0.708|0.97|
+|`tiles-10g`, p99 ms|0.679, 1.74|0.488, 0.403|28.7†, 34.3†|0.37, better|
+|Its Gbit/s|9.37, 9.57|9.36, 9.46|3.17†, 7.74†|0.99|
+|`tiles-urgent`, p99 ms|-, -|0.427, 0.352|-, 1.88†||
+|Its Gbit/s|-, -|9.44, 9.54|-, 7.83†||
+|`tiles-25g`, p99 ms|0.626, 0.756|0.891, 0.394|101†, 29.7†|0.93|
+|Its Gbit/s|17.1, 17.9|16.6, 18|4.53†, 12.6†|0.99|
+|`rate-1k`, M/s|0.864, 0.794|0.796, 0.971|0.6†, 0.736|1.07|
+|`rate-50k`, M/s|0.966, 0.97|0.788, 0.831|0.694†, 0.773|0.84, **worse**|
+|`rate-3-senders`, M/s|0.98, 1|1.13, 1.2|0.688†, 1.02|1.18, better|
+|`bulk-64k`, GB/s|6.91, 6.78|6.62, 7.43|6.3†, 7.23|1.03|
+|`bulk-4m`, GB/s|9.09, 8.39|8.32, 11.1|8.16†, 9.46|1.11|
+|`incast`, s|1.35, 1.34|1.36, 1.32|1.43†, 1.33|1.00|
+|`capped-flows`, s|0.774, 0.822|0.775, 0.722|0.768, 0.696|0.94|
+|`path-2ms`, s|0.949, 0.939|0.919, 1.01|1.09, 0.942|1.02|
+|`early`, MiB|28.3, 28.3|28.5, 28.6|27.9, 28.4|1.01|
+|`start-512`, s|0.735, 0.74|0.787, 0.945†|1.41†, 0.861|1.17|
+|`lsqr-large`, ms|10.6, 12|11.1, 12.5†|18.4†, 11.2|1.04|
+|`lsqr-small`, ms|1.34, 1.25|1.34, 1.48|3.05†, 1.24|1.09|
+|`urgent-record`, p99 ms|270, 294|0.672, 1.07|372, 0.529|0.003, better|
+|`shared-link`, Gbit/s|0.83, 1.08|0.772, 0.931|0.864, 0.889|0.89|
+|`size-step`, times|1.08, 1.06|1.09, 1.09|1.07, 1.05|1.02|
+|`after-pause`, ms|5.23, 5.92|5.57, 5.5|6.37, 5.61|0.99|
+|`shallow-port`, ms|2.38, 2.24|1.98, 2.34|2.75, 2.2|0.94|
+
+### What is worse
+
+[The figures](all-figures.md) of f725f5cc ran 0.5 in turn with 0.6 on another host, which gives a second opinion. None of these is traced.
+
+| Case | 0.5 | 0.6 | Reading |
+|---|---|---|---|
+| `seismic-2x16-long`, s | 5.70, 5.63, 5.63 | 5.85, 7.25, 5.65 | An occasional slow run remains. 0.5 reserves two cores here and 0.6 none |
+| Its records' p99, ms | 1.5 | 4.7 | A loss on both hosts, probably for the same reason |
+| `rate-50k`, M/s | 0.96, 1.02, 1.00 | 0.89, 0.96, 1.02 | 4% lower here, and 16% in the gate |
+| `start 1000`, s | 1.35, 1.39, 1.44 | 1.61, 1.60, 1.64 | 15% slower, as `start-512` suggests |
+| `1x25g-16-busy`, p99 us | 368, 344, 366 | 466, 2,198, 843 | Worse here, and level in the gate |
+| `8x10g-200k`, p99 us | 237, 243, 262 | 281, 281, 279 | 16% higher, within the noise of a p99 |
+| `bulk 4m`, GB/s | 9.13, 8.71, 9.03 | 8.51, 8.48, 8.50 | 6% lower here, and not in the gate |
+
+0.5 did not run on `path-2x16` and `link-out-2x16`. They took 1.61 and 2.14 s, against 1.37 and 1.80 at 97162e73, with two reserved cores and on another host.
+
+### Against the first version
+
+The library of d575b9c, the first that ran a graph, in turn with f725f5cc under one scheduler. These are medians of three runs.
+
+| Case | d575b9c | 0.6 | Gain | Floor |
+|---|---|---|---|---|
+| `fat 150us`, records a second | 125,200 | 222,500 | 1.8 times | 236,400 |
+| `fat 50us` | 136,400 | 534,200 | 3.9 times | 641,800 |
+| `seismic-8x4-long`, s | 7.04 | 5.82 | 17% less time, and a quarter of the time beyond the floor | 5.40 |
+| Its records' p99, ms | 4.2 | 2.2 | | |
