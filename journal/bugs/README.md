@@ -546,6 +546,7 @@ names, so search the whole page too.
 ## The store
 
 - [A get that came before its block lost its priority](blocks-04-early-get-loses-priority.md)
+- [A copy ahead of a drain bound a reference to a missing store](checkpoint-a-store-that-is-not-there.md)
 - [A failed get whose callback was queued left the status 0](endings-05-failed-get-unheard-at-exit.md)
 - [A paused owner was flooded, and a trickle of slow blocks held up other gets](endings-09-line-of-fetches.md)
 - [Pinned blocks made a cache of 128 MiB take 205](endings-12-padding-passes-the-cap.md)
