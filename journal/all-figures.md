@@ -17,7 +17,7 @@ by its [set-up](../bench/setups.toml). Where the best one spins or naps, the bes
 
 Records a second each way. The other libraries were tuned afresh at this commit.
 
-The set-ups that `setups.toml` lists for `tiles` leave out `ucx-sleep-8-by-peer`, so `bench/figures` picks a weak rival. It gave Landfall 186,400, 175,800 and 173,500,
+The set-ups that `setups.toml` listed for `tiles` left out `ucx-sleep-8-by-peer`, so `bench/figures` picked a weak rival. It gave Landfall 186,400, 175,800 and 173,500,
 `zeromq-sleep-4-chunks` 85,630, 90,440 and 70,280, and a floor of 204,400. The table has the fairer race, which `bench/compare fat --case tiles --setups ucx-sleep-8-by-peer` runs.
 The hypervisor took 0.2 to 2.2 cores during it, most in each side's slowest run. Landfall's tiles fell to 23.1 Gbit/s in that run, and held 25 in the others, as UCX's did in all.
 

@@ -1,6 +1,7 @@
 #include "tests/sim/plane/job/episodes.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace landfall::sim::plane {
 namespace {
@@ -287,8 +288,11 @@ void start_a_rival_keeper(Cluster& cluster) {
   world().sleep_for(time_to_take_over);
   // The tie goes to the sitting keeper.
   require_standstill(cluster, lost, fault + 100ms);
-  // One that hears only its own host first waits 30 s, as it may be the one that is cut off.
-  const bool is_alone = divide(cluster, {&sitting}).first.size() == rest.size();
+  // One that hears only its own host of three or more first waits 30 s, as it may be cut off.
+  std::set<const Host*> with_ranks;
+  for (const Life* life : lives) with_ranks.insert(&life->process.host);
+  const bool is_alone =
+      with_ranks.size() >= 3 && divide(cluster, {&sitting}).first.size() == rest.size();
   require_resumption(cluster, rest, fault, time_to_take_over + (is_alone ? 30s : 0s));
   require_standstill(cluster, lost, fault + 100ms);
   cluster.kill(keeper);
