@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "landfall/view.hpp"
+#include "membership/removing_commit.hpp"
 
 namespace landfall::membership {
 namespace {
@@ -156,7 +157,7 @@ std::optional<Entry> Arbiter::commit() const {
     const std::optional<wire::Commit>& commit = reporter.report.commit;
     if (!commit || commit->view != job_.view().number) continue;
     if (job_.has_committed(commit->view, commit->number)) continue;
-    if (commit->number == final_commit && may_finish_ && !may_finish_(job_)) continue;
+    if (commit->number >= removing_commit && may_finish_ && !may_finish_(job_)) continue;
     Entry entry = entry_for_job(Entry::Kind::commit, commit->number);
     entry.text = commit->note;
     return entry;

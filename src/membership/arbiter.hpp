@@ -20,6 +20,7 @@ inline constexpr Clock::duration sign_of_life_period = std::chrono::milliseconds
 /// Of a rank that reports, and whose last call has timed out.
 inline constexpr Clock::duration longest_silence = report_period + std::chrono::seconds(3);
 
+/// Whether the output is safe, so that `finish` may go on to delete the checkpoint.
 using MayFinish = std::function<bool(const Job&)>;
 
 /// Decides, from the ranks' reports, whom one job retires, what it commits and when its next view
