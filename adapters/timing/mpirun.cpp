@@ -4,7 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
-#include "launch/link_rate.hpp"
+#include "launch/shaping/link_rate.hpp"
 
 int main(int argc, char** argv) try {
   using namespace landfall;

@@ -8,7 +8,7 @@
 
 #include "bench/harness/graph_run.hpp"
 #include "landfall/options.hpp"
-#include "launch/time_slice.hpp"
+#include "launch/shaping/time_slice.hpp"
 #include "os/affinity.hpp"
 
 namespace landfall::bench {

@@ -3,7 +3,7 @@
 #include <chrono>
 #include <string>
 
-#include "launch/local_job.hpp"
+#include "launch/commands/local_job.hpp"
 
 namespace landfall::bench {
 

@@ -10,7 +10,7 @@
 #include "bench/harness/graph_run.hpp"
 #include "bench/harness/session.hpp"
 #include "landfall/job_stack.hpp"
-#include "launch/cores.hpp"
+#include "launch/process/cores.hpp"
 #include "os/affinity.hpp"
 
 namespace landfall::bench {

@@ -4,7 +4,7 @@
 
 #include "bench/harness/broadcast_trees.hpp"
 #include "bench/harness/greetings.hpp"
-#include "launch/star.hpp"
+#include "launch/shaping/star.hpp"
 #include "replay/plan/part_file.hpp"
 #include "replay/plan/simulation.hpp"
 #include "replay/run/replay.hpp"

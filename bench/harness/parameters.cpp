@@ -3,8 +3,8 @@
 #include <CLI/CLI.hpp>
 
 #include "bench/harness/payload.hpp"
-#include "launch/link_rate.hpp"
-#include "launch/path_options.hpp"
+#include "launch/shaping/link_rate.hpp"
+#include "launch/shaping/path_options.hpp"
 #include "replay/run/workers.hpp"
 
 namespace landfall::bench {

@@ -7,7 +7,7 @@
 
 #include "landfall/thread_pool.hpp"
 #include "landfall/types.hpp"
-#include "launch/paths.hpp"
+#include "launch/shaping/paths.hpp"
 
 namespace CLI {
 class App;

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "launch/time_slice.hpp"
+#include "launch/shaping/time_slice.hpp"
 #include "replay/plan/part.hpp"
 
 namespace landfall::bench {

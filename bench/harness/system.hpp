@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "launch/local_job.hpp"
+#include "launch/commands/local_job.hpp"
 #include "replay/messenger.hpp"
 
 namespace landfall::bench {

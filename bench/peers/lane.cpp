@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <chrono>
 
-#include "launch/time_slice.hpp"
+#include "launch/shaping/time_slice.hpp"
 #include "os/affinity.hpp"
 
 namespace landfall::bench {

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "launch/local_job.hpp"
+#include "launch/commands/local_job.hpp"
 
 namespace landfall::bench {
 namespace {

@@ -4,7 +4,7 @@
 #include <fstream>
 
 #include "bench/harness/figures.hpp"
-#include "launch/local_job.hpp"
+#include "launch/commands/local_job.hpp"
 #include "tests/support/temporary_folder.hpp"
 
 namespace landfall::bench {

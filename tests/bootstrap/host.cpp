@@ -9,7 +9,7 @@
 #include <cstdlib>
 #include <system_error>
 
-#include "launch/command.hpp"
+#include "launch/process/command.hpp"
 
 namespace landfall::test {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "launch/launch_log.hpp"
+#include "launch/base/launch_log.hpp"
 #include "tests/bootstrap/joining.hpp"
 #include "tests/support/transfer.hpp"
 

@@ -10,7 +10,7 @@
 #include "bootstrap/directory/directory.hpp"
 #include "bootstrap/rpc/listener.hpp"
 #include "bootstrap/rpc/rpc_loop.hpp"
-#include "launch/command.hpp"
+#include "launch/process/command.hpp"
 #include "tests/bootstrap/host.hpp"
 #include "tests/bootstrap/joining.hpp"
 

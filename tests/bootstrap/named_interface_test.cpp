@@ -1,7 +1,7 @@
 // With LANDFALL_INTERFACE, a rank listens on that network and on that of the hosts file's names.
 
 #include "bootstrap/rpc/listener.hpp"
-#include "launch/command.hpp"
+#include "launch/process/command.hpp"
 #include "tests/bootstrap/two_hosts.hpp"
 
 namespace landfall::test {

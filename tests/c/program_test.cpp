@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "launch/local_job.hpp"
+#include "launch/commands/local_job.hpp"
 #include "tests/support/inbox.hpp"
 #include "tests/support/temporary_folder.hpp"
 

@@ -4,8 +4,8 @@
 
 #include "chaos/record/history.hpp"
 #include "chaos/record/log.hpp"
-#include "launch/command.hpp"
-#include "launch/system.hpp"
+#include "launch/process/command.hpp"
+#include "launch/process/system.hpp"
 #include "tests/support/temporary_folder.hpp"
 
 namespace landfall::chaos {

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "chaos/views/checker.hpp"
-#include "launch/command.hpp"
+#include "launch/process/command.hpp"
 
 namespace landfall::chaos {
 namespace {

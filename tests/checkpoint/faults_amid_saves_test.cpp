@@ -7,7 +7,7 @@
 #include <random>
 #include <thread>
 
-#include "launch/local_job.hpp"
+#include "launch/commands/local_job.hpp"
 #include "tests/support/temporary_folder.hpp"
 #include "tests/support/transfer.hpp"
 

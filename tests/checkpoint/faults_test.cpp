@@ -9,7 +9,7 @@
 #include <sstream>
 #include <thread>
 
-#include "launch/local_job.hpp"
+#include "launch/commands/local_job.hpp"
 #include "tests/support/inbox.hpp"
 #include "tests/support/temporary_folder.hpp"
 

@@ -11,7 +11,7 @@
 #include <array>
 #include <cstring>
 
-#include "launch/system.hpp"
+#include "launch/process/system.hpp"
 #include "tests/support/inbox.hpp"
 
 namespace landfall::test {

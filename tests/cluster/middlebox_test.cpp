@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "launch/command.hpp"
+#include "launch/process/command.hpp"
 #include "tests/cluster/proxy.hpp"
 #include "tests/cluster/resources.hpp"
 #include "tests/cluster/traffic.hpp"

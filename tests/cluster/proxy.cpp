@@ -12,7 +12,7 @@
 #include <thread>
 #include <tuple>
 
-#include "launch/command.hpp"
+#include "launch/process/command.hpp"
 
 namespace landfall::test {
 namespace {

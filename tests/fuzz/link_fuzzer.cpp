@@ -1,4 +1,4 @@
-#include "launch/link.hpp"
+#include "launch/link/link.hpp"
 #include "tests/fuzz/stream.hpp"
 
 /// The input comes to either end of an agent's link, as it is and as the text of a message. That

@@ -6,7 +6,7 @@
 #include <fstream>
 #include <iostream>
 
-#include "launch/system.hpp"
+#include "launch/process/system.hpp"
 #include "tests/support/temporary_folder.hpp"
 
 namespace landfall::test {

@@ -1,6 +1,6 @@
 // The agents' real ledgers and elections in virtual time, under supervisors that only count.
 
-#include "launch/election.hpp"
+#include "launch/takeover/election.hpp"
 
 #include <gtest/gtest.h>
 

@@ -7,8 +7,8 @@
 #include <fstream>
 #include <thread>
 
-#include "launch/process.hpp"
-#include "launch/system.hpp"
+#include "launch/process/process.hpp"
+#include "launch/process/system.hpp"
 #include "tests/support/temporary_folder.hpp"
 
 namespace landfall::launch {

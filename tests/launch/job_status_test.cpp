@@ -1,4 +1,4 @@
-#include "launch/job_status.hpp"
+#include "launch/supervisor/job_status.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "launch/local_job.hpp"
+#include "launch/commands/local_job.hpp"
 
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -6,8 +6,8 @@
 #include <csignal>
 #include <thread>
 
-#include "launch/link_rate.hpp"
-#include "launch/time_slice.hpp"
+#include "launch/shaping/link_rate.hpp"
+#include "launch/shaping/time_slice.hpp"
 #include "tests/launch/fixture.hpp"
 
 namespace landfall::launch {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "launch/recovery.hpp"
+#include "launch/base/recovery.hpp"
 
 namespace landfall::launch {
 namespace {

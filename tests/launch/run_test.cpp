@@ -3,7 +3,7 @@
 #include <csignal>
 #include <set>
 
-#include "launch/cores.hpp"
+#include "launch/process/cores.hpp"
 #include "os/affinity.hpp"
 #include "tests/launch/fixture.hpp"
 

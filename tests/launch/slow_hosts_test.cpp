@@ -1,4 +1,4 @@
-#include "launch/slow_hosts.hpp"
+#include "launch/pool/slow_hosts.hpp"
 
 #include <gmock/gmock.h>
 

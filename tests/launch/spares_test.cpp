@@ -1,4 +1,4 @@
-#include "launch/spares.hpp"
+#include "launch/pool/spares.hpp"
 
 #include <gtest/gtest.h>
 

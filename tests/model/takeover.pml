@@ -1,5 +1,5 @@
 /* Whichever agents of a lasting job become its supervisor, all settled records of its ledger lie on
- * one line. See tools/launch/election.hpp.
+ * one line. See tools/launch/takeover/election.hpp.
  *
  * Any message may be late or lost, and any agent may stop acting for a while or for good. That
  * covers pauses, cuts and deaths. A host that reboots is a new agent, so one that is no voter at

@@ -3,8 +3,8 @@
 #include <latch>
 
 #include "bootstrap/rpc/listener.hpp"
-#include "launch/command.hpp"
-#include "launch/system.hpp"
+#include "launch/process/command.hpp"
+#include "launch/process/system.hpp"
 #include "tests/bootstrap/host.hpp"
 #include "tests/bootstrap/joining.hpp"
 #include "tests/support/nodes.hpp"

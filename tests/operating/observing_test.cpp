@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "launch/system.hpp"
+#include "launch/process/system.hpp"
 #include "tests/store/stores.hpp"
 #include "tests/support/scenario.hpp"
 

@@ -7,8 +7,8 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
-#include "launch/local_job.hpp"
-#include "launch/system.hpp"
+#include "launch/commands/local_job.hpp"
+#include "launch/process/system.hpp"
 #include "os/affinity.hpp"
 #include "tests/support/temporary_folder.hpp"
 

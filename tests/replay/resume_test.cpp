@@ -7,7 +7,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
-#include "launch/local_job.hpp"
+#include "launch/commands/local_job.hpp"
 #include "tests/support/inbox.hpp"
 #include "tests/support/temporary_folder.hpp"
 #include "tests/support/transfer.hpp"

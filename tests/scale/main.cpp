@@ -12,7 +12,7 @@
 
 #include "bootstrap/join/joiner.hpp"
 #include "bootstrap/rpc/listener.hpp"
-#include "launch/system.hpp"
+#include "launch/process/system.hpp"
 #include "membership/keeper.hpp"
 #include "membership/keeper_line.hpp"
 #include "tests/membership/scale/virtual_time.hpp"

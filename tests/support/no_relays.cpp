@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "launch/command.hpp"
+#include "launch/process/command.hpp"
 #include "wire/greeting.hpp"
 
 namespace landfall::test {

@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "launch/launch_log.hpp"
+#include "launch/base/launch_log.hpp"
 #include "tests/support/inbox.hpp"
 #include "tests/support/usual_threads.hpp"
 

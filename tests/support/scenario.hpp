@@ -5,7 +5,7 @@
 #include <set>
 #include <string_view>
 
-#include "launch/local_job.hpp"
+#include "launch/commands/local_job.hpp"
 #include "tests/support/marks.hpp"
 #include "tests/support/nodes.hpp"
 #include "tests/support/transfer.hpp"

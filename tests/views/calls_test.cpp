@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "bootstrap/directory/private_folder.hpp"
-#include "launch/launch_log.hpp"
+#include "launch/base/launch_log.hpp"
 #include "membership/keeper_line.hpp"
 #include "membership/log.hpp"
 #include "membership/roll_call.hpp"

@@ -4,9 +4,9 @@
 #include <string>
 
 #include "landfall/status.hpp"
-#include "launch/detached.hpp"
-#include "launch/local_job.hpp"
-#include "launch/remote_folder.hpp"
+#include "launch/commands/detached.hpp"
+#include "launch/commands/local_job.hpp"
+#include "launch/commands/remote_folder.hpp"
 
 namespace landfall::cli {
 

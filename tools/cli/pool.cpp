@@ -4,9 +4,9 @@
 #include <memory>
 
 #include "cli/commands.hpp"
-#include "launch/detached.hpp"
-#include "launch/pool_request.hpp"
-#include "launch/remote_folder.hpp"
+#include "launch/commands/detached.hpp"
+#include "launch/commands/remote_folder.hpp"
+#include "launch/pool/pool_request.hpp"
 
 namespace landfall::cli {
 namespace {

@@ -10,9 +10,9 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.hpp"
-#include "launch/cores.hpp"
-#include "launch/link_rate.hpp"
-#include "launch/star.hpp"
+#include "launch/process/cores.hpp"
+#include "launch/shaping/link_rate.hpp"
+#include "launch/shaping/star.hpp"
 #include "os/affinity.hpp"
 #include "replay/graph/graph_file.hpp"
 #include "replay/plan/part_file.hpp"

@@ -6,8 +6,8 @@
 #include <fstream>
 
 #include "bootstrap/background.hpp"
-#include "launch/output_relay.hpp"
-#include "launch/system.hpp"
+#include "launch/output/output_relay.hpp"
+#include "launch/process/system.hpp"
 
 namespace landfall::cli {
 namespace {

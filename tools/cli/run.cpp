@@ -5,16 +5,16 @@
 
 #include "bootstrap/launched.hpp"
 #include "cli/commands.hpp"
-#include "launch/agent.hpp"
-#include "launch/detached.hpp"
-#include "launch/job_id.hpp"
-#include "launch/lasting_job.hpp"
-#include "launch/link_rate.hpp"
-#include "launch/local_job.hpp"
-#include "launch/path_options.hpp"
-#include "launch/remote_job.hpp"
-#include "launch/task_job.hpp"
-#include "launch/time_slice.hpp"
+#include "launch/commands/detached.hpp"
+#include "launch/commands/lasting_job.hpp"
+#include "launch/commands/launched_agent.hpp"
+#include "launch/commands/local_job.hpp"
+#include "launch/commands/remote_job.hpp"
+#include "launch/commands/task_job.hpp"
+#include "launch/process/job_id.hpp"
+#include "launch/shaping/link_rate.hpp"
+#include "launch/shaping/path_options.hpp"
+#include "launch/shaping/time_slice.hpp"
 
 namespace landfall::cli {
 namespace {

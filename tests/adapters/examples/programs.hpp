@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <string>
 
-#include "launch/command.hpp"
+#include "launch/process/command.hpp"
 
 namespace landfall::test {
 

@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "launch/local_job.hpp"
+#include "launch/commands/local_job.hpp"
 #include "programs.hpp"
 
 namespace landfall::test {

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "examples/tomography/writer.hpp"
-#include "launch/local_job.hpp"
+#include "launch/commands/local_job.hpp"
 #include "programs.hpp"
 
 namespace landfall::test {

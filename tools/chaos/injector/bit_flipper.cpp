@@ -14,8 +14,8 @@
 #include <span>
 
 #include "chaos/random.hpp"
-#include "launch/command.hpp"
-#include "launch/system.hpp"
+#include "launch/process/command.hpp"
+#include "launch/process/system.hpp"
 #include "os/descriptor.hpp"
 
 namespace landfall::chaos {

@@ -6,7 +6,7 @@
 
 #include "chaos/random.hpp"
 #include "chaos/record/fault.hpp"
-#include "launch/command.hpp"
+#include "launch/process/command.hpp"
 
 namespace landfall::chaos {
 

@@ -8,7 +8,7 @@
 #include "chaos/injector/packet_filter.hpp"
 #include "chaos/record/fault.hpp"
 #include "chaos/workload/workload.hpp"
-#include "launch/local_job.hpp"
+#include "launch/commands/local_job.hpp"
 
 namespace landfall::chaos {
 

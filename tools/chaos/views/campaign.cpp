@@ -13,7 +13,7 @@
 #include "chaos/report/report.hpp"
 #include "chaos/views/checker.hpp"
 #include "chaos/workload/sampling.hpp"
-#include "launch/local_job.hpp"
+#include "launch/commands/local_job.hpp"
 
 namespace landfall::chaos {
 namespace {

@@ -1,0 +1,123 @@
+#include "launch/agent/host_agent.hpp"
+
+#include "bootstrap/secret.hpp"
+#include "launch/output/output_folder.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto tick = 250ms;
+constexpr auto time_to_copy_the_status = 5s;
+/// Slurm signals a task's processes in any order, so a rank may have failed because the job is
+/// being ended. A restart waits so long.
+constexpr auto time_for_slurms_signal = 500ms;
+
+}  // namespace
+
+Agent::Agent(AgentSetup setup, std::shared_ptr<Carrier> carrier)
+    : signals_(signals_of_a_job(setup.is_task)),
+      witness_(setup.is_task ? std::make_unique<SignalWitness>() : nullptr),
+      setup_(std::move(setup)),
+      hello_{.life = bootstrap::random_value<std::uint64_t>() | 1,
+             .launch = setup_.launch,
+             .hosts = setup_.hash_of_layout(),
+             .place = setup_.place,
+             .attempt = setup_.attempt} {
+  poller_.add(signals_.signal());
+  if (setup_.is_lasting())
+    succession_.emplace(setup_, hello_.life, rpc_, poller_, ranks_.registry());
+  if (carrier) greet(std::move(carrier));
+}
+
+int Agent::run() {
+  while (!is_done()) {
+    Clock::duration nap = succession_ ? succession_->time_to_sleep() : tick;
+    if (copy_.is_busy()) nap = 1ms;
+    rpc_.wait(Clock::now() + std::min<Clock::duration>(nap, tick), poller_.signal());
+    while (!poller_.take().empty()) continue;
+    take_signals(0s);
+    // It counts only time in which it runs, so that a pause of its whole host ends nothing.
+    const auto since = std::min<Clock::duration>(Clock::now() - looked_at_, pulse_period);
+    silence_ += since;
+    looked_at_ = Clock::now();
+    if (const std::shared_ptr<Carrier> carrier = link_.carrier()) {
+      const auto take_if_present = [&](const Message& message) {
+        if (link_.carrier() == carrier) take(message);
+      };
+      if (carrier->work(take_if_present) > 0) silence_ = {};
+    }
+    if (succession_ && !status_) attend_to(*succession_, since);
+    ranks_.look_after();
+    copy_.work(link_);
+    if (notice_ends_at_ && (ranks_.is_empty() || Clock::now() >= *notice_ends_at_)) leave(SIGTERM);
+    errands_.remove_if(std::bind_front(&Agent::has_ended, this));
+    if (link_.owes_a_confirmation() || Clock::now() >= next_pulse_) {
+      link_.send_pulse();
+      next_pulse_ = Clock::now() + pulse_period;
+    }
+    if (!status_) keep_in_touch();
+  }
+  if (status_ && supervisor() != nullptr) await_supervisor();
+  return status_.value_or(128 + leaves_for_);
+}
+
+bool Agent::is_done() const {
+  if (status_ && copy_.is_busy() && Clock::now() < over_at_ + time_to_copy_the_status) return false;
+  if (status_) return link_.is_all_confirmed() || !link_.is_open() || silence_ > longest_lull;
+  if (leaves_for_ == 0 || !ranks_.is_empty()) return false;
+  if (!succession_) return link_.is_all_confirmed() || !is_welcome_;
+  const auto has_me = [this](const Voters& voters) {
+    return voters.contains(setup_.place) && voters.at(setup_.place).life == hello_.life;
+  };
+  const Ledger& ledger = succession_->ledger();
+  return leaving_for_ > time_to_resign ||
+         (!is_supervisors_parent_ && (link_.is_all_confirmed() || !is_welcome_) &&
+          !has_me(ledger.voters()) && !has_me(ledger.earlier()));
+}
+
+void Agent::obey(const Message& order) {
+  if (order.kind == Kind::over) {
+    ranks_.end_all();
+    status_ = static_cast<int>(order.number);
+    over_at_ = Clock::now();
+  } else if (order.kind == Kind::release) {
+    if (!is_leaving_) leave(SIGTERM);
+  } else if (order.kind == Kind::start_agent) {
+    start_agent(order.rank, order.process);
+  } else if (order.kind == Kind::record) {
+    const bool had_voters = has_voters();
+    link_.send(succession_.value().take_record(order));
+    if (!had_voters && has_voters() && setup_.is_detached() && setup_.attempt == 0)
+      mark_as_lasting(setup_, true);
+  } else if (order.kind == Kind::copy) {
+    copy_.take(order);
+  } else {
+    // In a lasting job, a supervisor that has been replaced can still give a welcome.
+    if (order.kind == Kind::start && !std::exchange(has_had_a_rank_, true) && succession_)
+      mark_ = succeed_earlier_agent(setup_);
+    if (order.kind == Kind::start && order.process > 1 && setup_.is_task)
+      take_signals(time_for_slurms_signal);
+    ranks_.obey(order);
+  }
+}
+
+void Agent::start_agent(std::uint32_t place, std::uint32_t attempt) try {
+  AgentSetup setup = setup_;
+  setup.place = place;
+  setup.attempt = attempt;
+  setup.is_direct = false;
+  errands_.emplace_back(setup, poller_);
+} catch (const std::system_error&) {
+  link_.send({Kind::unreached, place, attempt});
+}
+
+bool Agent::has_ended(Errand& errand) {
+  errand.start.work({[](const Message&) {}});
+  if (!errand.start.process().wait_for({})) return false;
+  link_.send({Kind::unreached, errand.place, errand.attempt});
+  return true;
+}
+
+}  // namespace landfall::launch

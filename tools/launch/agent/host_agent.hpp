@@ -1,0 +1,134 @@
+#pragma once
+
+#include <list>
+
+#include "bootstrap/directory/resolver.hpp"
+#include "bootstrap/rpc/interfaces.hpp"
+#include "bootstrap/rpc/rpc_loop.hpp"
+#include "launch/agent/host_ranks.hpp"
+#include "launch/link/remote_start.hpp"
+#include "launch/output/folder_copy.hpp"
+#include "launch/process/signal_queue.hpp"
+#include "launch/process/signal_witness.hpp"
+#include "launch/takeover/succession.hpp"
+
+namespace landfall::launch {
+
+/// An agent has founded a job, and then finds that the job exists already.
+struct FoundedInVain {};
+
+/// Tells this boot of the host from all others.
+std::string own_boot();
+/// Ends any earlier agent of this place. The result marks this one for the next.
+os::Descriptor succeed_earlier_agent(const AgentSetup& setup);
+
+/// See launch/agent/agent.hpp. Its methods are in four files: for its loop, its link, its part in a
+/// lasting job and its signals.
+class Agent {
+ public:
+  /// `carrier` is null unless it leads to the supervisor.
+  Agent(AgentSetup setup, std::shared_ptr<Carrier> carrier);
+  Agent(const Agent&) = delete;
+  Agent& operator=(const Agent&) = delete;
+  /// The agents that it has started have their own links to the supervisor.
+  ~Agent() {
+    for (Errand& errand : errands_) errand.start.process().let_go();
+  }
+
+  void found(Notebook first_pages);
+  int run();
+
+ private:
+  using Kind = Message::Kind;
+
+  /// One that leaves a lasting job stays so long for its vote, or for the ledger to do without
+  /// that.
+  static constexpr std::chrono::seconds time_to_resign{5};
+
+  struct Errand {
+    Errand(const AgentSetup& setup, const Poller& poller)
+        : place(setup.place), attempt(setup.attempt), start(setup, poller, 0, /*registry=*/-1) {}
+
+    std::uint32_t place;
+    std::uint32_t attempt;
+    RemoteStart start;
+  };
+
+  [[nodiscard]] bool is_done() const;
+  /// Whether another supervisor could take over.
+  [[nodiscard]] bool has_voters() const {
+    return succession_ && !succession_->ledger().voters().empty();
+  }
+  Process* supervisor() { return succession_ ? succession_->supervisor() : nullptr; }
+
+  void attend_to(Succession& succession, Clock::duration since);
+  /// A link belongs to one term.
+  void follow_the_term(const Succession& succession);
+  /// It may yet find that the job has failed.
+  void await_supervisor();
+  void greet(std::shared_ptr<Carrier> carrier);
+  void take(const Message& message);
+  void obey(const Message& order);
+  void start_agent(std::uint32_t place, std::uint32_t attempt);
+  /// What the command prints is dropped. If it has failed, the launcher's own attempt says why.
+  bool has_ended(Errand& errand);
+  void take_signals(Clock::duration duration);
+  void handle_signal(int number);
+  void send_farewell(Kind kind) { link_.send({.kind = kind, .text = doomed_boot_}); }
+
+  void pass_on(int number);
+  void leave(int number);
+  /// After an outage, TCP may take as long again to send anything on an old connection.
+  void keep_in_touch();
+  /// The job may have gone on without its first host.
+  void search_for_the_office(Succession& succession);
+  /// A first host that has rebooted may have looked for the job before its network was up.
+  void search_for_an_elder();
+  void end_call(bootstrap::Outcome& outcome, bool was_closed);
+  [[nodiscard]] Clock::duration patience() const;
+  [[noreturn]] void give_up(const char* reason) const;
+
+  SignalQueue signals_;
+  std::unique_ptr<SignalWitness> witness_;
+  AgentSetup setup_;
+  Hello hello_;
+  Poller poller_;
+  bootstrap::RpcLoop rpc_{setup_.key()};
+  bootstrap::Resolver resolver_;
+  bootstrap::Interfaces interfaces_;
+  Link link_;
+  os::Descriptor mark_;
+  FolderCopy copy_{setup_};
+  HostRanks ranks_{setup_, link_, poller_};  // They go before the link, whose end says so.
+  std::list<Errand> errands_;
+  std::optional<Succession> succession_;
+
+  Clock::time_point began_at_ = Clock::now();
+  Clock::time_point looked_at_ = began_at_;
+  Clock::time_point next_pulse_{};
+  Clock::time_point next_call_{};
+  Clock::duration silence_{};
+  std::weak_ptr<bool> is_calling_;  ///< The call's handler has it.
+  bool has_called_ = false;
+  bool is_welcome_ = false;
+  bool is_leaving_ = false;
+  std::optional<Clock::time_point> notice_ends_at_;
+  std::string doomed_boot_;  ///< Once it has had SIGTERM.
+  std::string problem_ = "no call has ended";
+  int leaves_for_ = 0;  ///< The signal that has told it to.
+  std::optional<int> status_;
+
+  // In a lasting job.
+  Clock::time_point over_at_{};
+  std::uint64_t office_term_ = 0;
+  bool is_welcome_in_term_ = false;
+  bool has_had_a_rank_ = false;
+  bool is_supervisors_parent_ = false;
+  bool has_resigned_ = false;
+  Clock::duration leaving_for_{};
+  bool must_search_ = false;
+  unsigned searches_ = 0;
+  Clock::time_point next_search_{};
+};
+
+}  // namespace landfall::launch

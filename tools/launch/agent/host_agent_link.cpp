@@ -1,0 +1,139 @@
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <csignal>
+#include <thread>
+
+#include "bootstrap/environment.hpp"
+#include "launch/agent/host_agent.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// TCP makes its first two attempts to connect within this time.
+constexpr auto time_for_a_call = 2s;
+constexpr auto pause_between_calls = 250ms;
+/// One that cannot call the supervisor by then is started again, with a carrier of its own.
+constexpr auto time_to_call_from_a_tree = 10s;
+/// By then an agent that has gone from its place is no longer heard there.
+constexpr auto time_to_take_a_place = 2 * longest_lull;
+
+}  // namespace
+
+/// An earlier agent of this place may be here still, stopped or unaware of its loss, and its ranks
+/// would hold their ports. The socket's name is in no folder, and goes with its process.
+os::Descriptor succeed_earlier_agent(const AgentSetup& setup) {
+  sockaddr_un address{.sun_family = AF_UNIX, .sun_path = {}};
+  fmt::format_to(&address.sun_path[1], "landfall-agent-{:016x}-{}", setup.launch, setup.place);
+  const auto* const name = reinterpret_cast<const sockaddr*>(&address);
+  for (const auto end = Clock::now() + 1s; Clock::now() < end; std::this_thread::sleep_for(50ms)) {
+    os::Descriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    if (::bind(socket.get(), name, sizeof address) == 0 && ::listen(socket.get(), 1) == 0)
+      return socket;
+    ucred earlier{};
+    socklen_t length = sizeof earlier;
+    if (::connect(socket.get(), name, sizeof address) == 0 &&
+        ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &earlier, &length) == 0 &&
+        earlier.pid > 0 && earlier.uid == ::geteuid()) {
+      ::kill(earlier.pid, SIGKILL);
+    }
+  }
+  return {};
+}
+
+void Agent::greet(std::shared_ptr<Carrier> carrier) {
+  ++hello_.carriers;
+  hello_.was_welcomed = is_welcome_in_term_ || has_had_a_rank_ ? 1 : 0;
+  if (succession_) {
+    hello_.position = succession_->ledger().position();
+    hello_.port = succession_->port();
+  }
+  Message hello{.kind = Kind::hello};
+  wire::append(hello.text, wire::bytes_of(hello_));
+  carrier->watch(poller_);
+  carrier->send(hello);
+  link_.attach(std::move(carrier));
+  next_call_ = Clock::now() + longest_lull;
+}
+
+void Agent::take(const Message& message) {
+  if (link_.accept(message)) return obey(message);
+  if (message.kind == Kind::refusal) throw std::runtime_error(message.text);
+  if (message.kind == Kind::busy) {
+    if (Clock::now() - began_at_ > time_to_take_a_place) throw std::runtime_error(message.text);
+    link_.attach(nullptr);
+    next_call_ = Clock::now() + pause_between_calls;
+  }
+  if (succession_ && message.kind == Kind::pulse && message.number != 0) {
+    succession_->note_led();
+    copy_.note_pulse();
+  }
+  if (succession_ && (message.kind == Kind::welcome || message.kind == Kind::office)) {
+    succession_->learn_of(wire::unpack<Office>(message.text).value_or(Office{}));
+    follow_the_term(*succession_);
+  }
+  if (message.kind != Kind::welcome) return;
+  next_call_ = {};
+  is_welcome_in_term_ = true;
+  if (std::exchange(is_welcome_, true)) return;
+  hello_.launch = setup_.launch = message.number;
+  if (!succession_) mark_ = succeed_earlier_agent(setup_);
+}
+
+void Agent::keep_in_touch() {
+  if (silence_ > patience()) give_up("does not answer");
+  if (succession_ && std::exchange(must_search_, false)) search_for_the_office(*succession_);
+  if (is_supervisors_parent_ && !has_voters() && !setup_.is_detached()) search_for_an_elder();
+  const bool is_heard = link_.is_open() && silence_ < longest_lull;
+  if (is_heard || !is_calling_.expired() || Clock::now() < next_call_) return;
+  bootstrap::Endpoints endpoints;
+  for (const std::string& host : setup_.supervisor) {
+    const bootstrap::Listing listing = resolver_.look_up(host);
+    if (!listing.problem.empty()) problem_ = listing.problem;
+    for (const wire::Endpoint& at : listing.endpoints)
+      endpoints.push_back({at.address, setup_.port});
+  }
+  if (endpoints.empty()) return;
+  const auto call = std::make_shared<bool>();
+  is_calling_ = call;
+  rpc_.call(
+      interfaces_.foreign_first(endpoints), {{.purpose = wire::Purpose::log}}, time_for_a_call,
+      [this, call, was_closed = link_.carrier() && !link_.is_open()](bootstrap::Outcome& outcome) {
+        if (is_calling_.lock() == call) end_call(outcome, was_closed);
+      });
+}
+
+void Agent::end_call(bootstrap::Outcome& outcome, bool was_closed) {
+  if (outcome.socket) {
+    has_called_ = true;
+    return greet(std::make_shared<Carrier>(std::move(*outcome.socket)));
+  }
+  next_call_ = Clock::now() + pause_between_calls;
+  problem_ = outcome.problem;
+  const bool is_foreign = outcome.result == bootstrap::Result::foreign;
+  if (is_foreign && !is_welcome_ && !link_.is_open() && silence_ > longest_lull)
+    give_up("does not take this agent");
+  const bool is_refused = is_foreign || !outcome.refusals.empty();
+  if (succession_ && has_voters()) {
+    if (is_refused && !link_.is_open()) succession_->note_gone();
+    return;
+  }
+  // A refusal alone may be a firewall's. And some launchers cannot be called at all.
+  if (was_closed && (is_refused || !has_called_) && supervisor() == nullptr) give_up("has gone");
+  must_search_ = !is_welcome_ && setup_.attempt == 0;
+}
+
+Clock::duration Agent::patience() const {
+  if (is_welcome_ || setup_.is_direct) return std::chrono::seconds(setup_.patience);
+  if (setup_.attempt > 0) return time_to_call_from_a_tree;
+  return bootstrap::join_timeout_from_environment();
+}
+
+void Agent::give_up(const char* reason) const {
+  throw std::runtime_error(fmt::format("the job's supervisor {}, so this agent ends{} ({})", reason,
+                                       ranks_.is_empty() ? "" : " its ranks", problem_));
+}
+
+}  // namespace landfall::launch

@@ -1,0 +1,88 @@
+#include "launch/agent/host_agent.hpp"
+#include "launch/link/agents.hpp"
+#include "launch/output/output_folder.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto pause_between_searches = 2s;
+
+}  // namespace
+
+void Agent::found(Notebook first_pages) {
+  Succession& succession = succession_.value();
+  first_pages.put(page_of("seat", setup_.place),
+                  Agents::KeptSeat{.life = hello_.life, .port = succession.port()});
+  succession.found(first_pages.pages);
+  setup_.supervisor.clear();  // Until that says where it listens.
+}
+
+void Agent::attend_to(Succession& succession, Clock::duration since) {
+  succession.work(since);
+  follow_the_term(succession);
+  is_supervisors_parent_ = supervisor() != nullptr;
+  if (const std::optional<Exit>& exit = succession.supervisors_exit(); exit && !has_voters()) {
+    ranks_.end_all();
+    link_.attach(nullptr);
+    status_ = std::max(exit->code, EXIT_FAILURE);
+  }
+  if (leaves_for_ == 0 || is_supervisors_parent_) return;
+  if (ranks_.is_empty()) leaving_for_ += since;
+  // After a handover, its vote is needed first.
+  if (has_resigned_ || !link_.is_open() || !is_welcome_in_term_) return;
+  has_resigned_ = true;
+  succession.resign();
+  link_.send({Kind::resigned});
+}
+
+void Agent::follow_the_term(const Succession& succession) {
+  const Office& office = succession.office();
+  if (std::exchange(office_term_, office.term) != office.term) {
+    hello_.launch = setup_.launch = office.launch;
+    setup_.supervisor = {office.host};
+    setup_.port = office.port;
+    is_calling_.reset();
+    next_call_ = {};
+  }
+  const std::uint64_t earlier = std::exchange(hello_.term, succession.term());
+  if (earlier == hello_.term || earlier == 0) return;
+  if (link_.carrier()) link_.carrier()->close();
+  link_ = {};
+  is_welcome_in_term_ = false;
+  if (notice_ends_at_) send_farewell(Kind::notice);
+  if (is_leaving_) send_farewell(Kind::leaving);
+  if (has_resigned_) link_.send({Kind::resigned});
+  ranks_.retell();
+}
+
+void Agent::await_supervisor() {
+  if (link_.carrier()) link_.carrier()->close();
+  const Exit exit = supervisor()->wait();
+  if (exit.signal == 0 && status_ == 0) status_ = exit.code;
+  if (!setup_.is_detached()) return;
+  // Until the job has joined, the shell that has started the first agent writes the status.
+  if (succession_.value().ledger().has_entries() || setup_.attempt > 0) {
+    write_status(setup_, status_.value());
+  } else {
+    mark_as_lasting(setup_, false);
+  }
+}
+
+void Agent::search_for_the_office(Succession& succession) {
+  if (Clock::now() < next_search_) return;
+  if (const auto answer = find_office(setup_.key(), setup_.names, setup_.agents_port, searches_++))
+    succession.learn_of(answer->office);
+  next_search_ = Clock::now() + pause_between_searches;
+}
+
+void Agent::search_for_an_elder() {
+  if (Clock::now() < std::max(next_search_, began_at_ + pause_between_searches)) return;
+  const std::vector<std::string> others(setup_.names.begin() + 1, setup_.names.end());
+  const auto answer = find_office(setup_.key(), others, setup_.agents_port, searches_++);
+  if (answer && !answer->is_orphan && answer->office.launch != setup_.launch) throw FoundedInVain{};
+  next_search_ = Clock::now() + pause_between_searches;
+}
+
+}  // namespace landfall::launch

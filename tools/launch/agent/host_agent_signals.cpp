@@ -1,0 +1,55 @@
+#include <csignal>
+#include <fstream>
+
+#include "launch/agent/host_agent.hpp"
+
+namespace landfall::launch {
+
+std::string own_boot() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id.empty() ? "unknown" : id;
+}
+
+void Agent::take_signals(Clock::duration duration) {
+  const Clock::time_point end = Clock::now() + duration;
+  do {
+    for (const int number : signals_.take(end)) handle_signal(number);
+  } while (Clock::now() < end);
+}
+
+void Agent::handle_signal(int number) {
+  // A hang-up of the launcher's ssh ends only that carrier.
+  if (number == SIGCHLD || number == SIGTSTP || (number == SIGHUP && setup_.attempt > 0)) return;
+  if (supervisor() != nullptr && (number == SIGUSR1 || number == SIGUSR2))
+    return void(::kill(supervisor()->pid(), number));
+  if (number == SIGTERM) doomed_boot_ = own_boot();
+  if (number == SIGTERM && !is_leaving_ && !notice_ends_at_ && ranks_.may_be_drained()) {
+    notice_ends_at_ = Clock::now() + time_to_drain_itself;
+    send_farewell(Kind::notice);
+  } else if (number == SIGHUP || number == SIGINT || number == SIGQUIT || number == SIGTERM) {
+    leave(number);
+  } else {
+    pass_on(number);
+  }
+}
+
+void Agent::pass_on(int number) {
+  if (!witness_ || !witness_->has_got(number)) ranks_.signal(number);
+}
+
+void Agent::leave(int number) {
+  pass_on(number);
+  notice_ends_at_.reset();
+  is_leaving_ = true;
+  send_farewell(Kind::leaving);
+  ranks_.refuse_more(number);
+  if (setup_.is_task) return;  // Slurm decides how long the rank has.
+  if (std::exchange(leaves_for_, number) != 0) {
+    ranks_.end_all();
+    if (is_supervisors_parent_) leaving_for_ = 2 * time_to_resign;
+  }
+  ranks_.signal(SIGCONT);
+}
+
+}  // namespace landfall::launch

@@ -1,0 +1,314 @@
+#include "launch/agent/host_ranks.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "bootstrap/directory/private_folder.hpp"
+#include "bootstrap/environment.hpp"
+#include "bootstrap/moves.hpp"
+#include "bootstrap/notes.hpp"
+#include "bootstrap/work_file.hpp"
+#include "launch/base/printing.hpp"
+#include "launch/base/ranks.hpp"
+#include "launch/output/lines.hpp"
+#include "launch/output/receipt.hpp"
+
+namespace landfall::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using Kind = Message::Kind;
+
+/// As a shell reports a command that it cannot run.
+constexpr int cannot_start = 127;
+constexpr std::int64_t bytes_a_message = 64 << 10;
+constexpr std::chrono::seconds mending_period{1};
+
+}  // namespace
+
+HostRanks::HostRanks(const AgentSetup& setup, Link& link, const Poller& poller)
+    : setup_(setup), link_(link), poller_(poller) {
+  write_files();
+}
+
+/// A cleaner of TMPDIR may take them, or their folder.
+void HostRanks::write_files() {
+  bootstrap::PrivateFolder folder(guardian_.scratch());
+  if (setup_.is_task) return;
+  folder.claim();
+  for (const auto& [name, text] : {std::pair<const char*, const std::string*>{"moves", &moves_},
+                                   {"keeper", &keeper_},
+                                   {"secret", &setup_.secret},
+                                   {"hosts", &setup_.hosts}}) {
+    if (are_files_old_ || !folder.has(name)) folder.write(name, *text, bootstrap::Flush::no);
+  }
+  are_files_old_ = false;
+}
+
+void HostRanks::mend_files() try {
+  next_mending_ = Clock::now() + mending_period;
+  write_files();
+} catch (const Exception&) {  // NOLINT(bugprone-empty-catch): the disk may have room next time.
+}
+
+fs::path HostRanks::file_of(Rank rank, const char* ending) const {
+  return guardian_.scratch() / fmt::format("{}.{}", rank, ending);
+}
+
+void HostRanks::obey(const Message& order) {
+  if (order.kind == Kind::start) return start(order);
+  if (order.kind == Kind::signal) return signal(static_cast<int>(order.number));
+  if (order.kind == Kind::room) note_printed(order);
+  if (order.kind == Kind::drainable) is_job_drainable_ = true;
+  if (order.kind == Kind::move) find_out_if_drainable();  // The rank's new host must know now.
+  if (order.kind == Kind::move || order.kind == Kind::keeper) {
+    if (order.kind == Kind::move) moves_ = moves_.substr(0, order.number) + order.text;
+    if (order.kind == Kind::keeper) keeper_ = order.text;
+    are_files_old_ = true;
+    return mend_files();
+  }
+  if (order.kind == Kind::flush) {
+    for (auto& [rank, child] : children_) send_output(rank, child, /*takes_all=*/true);
+    return link_.send(order);
+  }
+  const auto found = children_.find(order.rank);
+  if (found == children_.end() || found->second.number != order.process) return;
+  if (order.kind == Kind::kill) return kill(order.rank);
+  if (order.kind == Kind::receipt) receipt::give(file_of(order.rank, "notes"), order.number != 0);
+  if (order.kind == Kind::room)
+    found->second.streams.at(order.stream).room += static_cast<std::int64_t>(order.number);
+}
+
+Environment HostRanks::variables_of(Rank rank, const Child& child) const {
+  const fs::path& folder = guardian_.scratch();
+  Environment variables = setup_.variables;
+  variables["LANDFALL_RANK"] = std::to_string(rank);
+  variables[bootstrap::notes_variable] = file_of(rank, "notes");
+  if (child.number > 1 || child.is_successor) variables["LANDFALL_RESTARTED"] = "1";
+  if (child.is_successor) variables[bootstrap::successor_variable] = "1";
+  if (child.resumes > 0) variables["LANDFALL_STAGE"] = stage_of_resume(child.resumes);
+  if (setup_.is_task) return variables;
+  variables["LANDFALL_JOB_ID"] = setup_.id_of_ranks();
+  variables["LANDFALL_LAUNCH"] = fmt::format("{:016x}", setup_.launch);
+  variables["LANDFALL_SECRET_FILE"] = folder / "secret";
+  variables["LANDFALL_HOSTS"] = folder / "hosts";
+  if (setup_.is_lasting()) variables["LANDFALL_KEEPER"] = folder / "keeper";
+  variables[bootstrap::WorkFile::variable] = file_of(rank, "work");
+  variables["LANDFALL_SLOW_AFTER"] = fmt::format("{}ms", setup_.slow_after_ms);
+  variables[bootstrap::moves_variable] = folder / "moves";
+  if (variables["LANDFALL_SIZE"] != "1") variables[bootstrap::meeting_variable] = folder / "hosts";
+  return variables;
+}
+
+void HostRanks::start(const Message& order) {
+  // A new supervisor repeats the orders that may have been lost.
+  const auto ended = last_ends_.find(order.rank);
+  if (ended != last_ends_.end() && ended->second.process >= order.process) return;
+  if (children_.contains(order.rank)) {
+    if (children_.at(order.rank).number >= order.process) return;
+    kill(order.rank);
+  }
+  Child& child = children_[order.rank];
+  child.number = order.process;
+  child.resumes = order.stream;
+  child.is_successor = !order.text.empty();
+  if (refusal_ != 0) return report_end(order.rank, {128 + refusal_, refusal_});
+  for (Stream& stream : child.streams) stream.room = static_cast<std::int64_t>(order.number);
+  try {
+    spawn(order.rank, child);
+  } catch (const std::system_error& error) {
+    send_output({Kind::output, order.rank, child.number, /*stream=*/1, 0,
+                 fmt::format("landfall: {}\n", error.what())});
+    report_end(order.rank, {cannot_start});
+  }
+}
+
+std::array<os::Descriptor, 2> HostRanks::open_streams(Rank rank, Child& child) const {
+  std::array<os::Descriptor, 2> childs_ends;
+  for (std::size_t stream = 0; stream < childs_ends.size(); ++stream) {
+    Pipe pipe = Pipe::open();
+    ::fcntl(pipe.reading.get(), F_SETFL, O_NONBLOCK);
+    poller_.add(pipe.reading.get());
+    child.streams.at(stream).pipe = std::move(pipe.reading);
+    childs_ends.at(stream) = std::move(pipe.writing);
+  }
+  // By this, a rank that wants a receipt tells that its output leads here.
+  std::error_code lacks_proc;
+  const fs::path own = "/proc" / fs::read_symlink("/proc/self", lacks_proc);
+  fs::create_symlink(own / "fd" / std::to_string(child.streams[0].pipe.get()),
+                     file_of(rank, "out"));
+  return childs_ends;
+}
+
+void HostRanks::spawn(Rank rank, Child& child) {
+  for (const char* ending : {"notes", "notes.stage", "out", "work"})
+    fs::remove(file_of(rank, ending));
+  const auto childs_ends =
+      setup_.is_task ? std::array<os::Descriptor, 2>{} : open_streams(rank, child);
+  child.process.emplace(ProcessSpec{.command = setup_.command,
+                                    .environment = variables_of(rank, child),
+                                    .input = setup_.is_task ? STDIN_FILENO : -1,
+                                    .registry = guardian_.registry(),
+                                    .pid_variable = bootstrap::pid_variable,
+                                    .open_outputs = {childs_ends[0].get(), childs_ends[1].get()},
+                                    .has_own_session = true});
+}
+
+void HostRanks::send_output(Rank rank, Child& child, bool takes_all) {
+  for (std::uint32_t index = 0; index < child.streams.size(); ++index) {
+    Stream& stream = child.streams.at(index);
+    int unread = 0;
+    if (stream.pipe) ::ioctl(stream.pipe.get(), FIONREAD, &unread);
+    for (std::int64_t left = takes_all ? unread : std::min<std::int64_t>(unread, stream.room);
+         left > 0;) {
+      std::string bytes(std::min(left, bytes_a_message), '\0');
+      const ssize_t count = ::read(stream.pipe.get(), bytes.data(), bytes.size());
+      if (count <= 0) break;
+      bytes.resize(count);
+      left -= count;
+      stream.room -= count;
+      send_output({Kind::output, rank, child.number, index, 0, std::move(bytes)});
+    }
+  }
+}
+
+void HostRanks::send_output(const Message& output) {
+  link_.send(output);
+  if (!setup_.is_lasting()) return;
+  Unprinted& unprinted = unprinted_[{output.rank, output.process, output.stream}];
+  unprinted.bytes += output.text;
+  unprinted.has_ended = output.text.empty();
+}
+
+void HostRanks::note_printed(const Message& room) {
+  const auto found = unprinted_.find({room.rank, room.process, room.stream});
+  if (found == unprinted_.end()) return;
+  if (room.number == 0) return void(unprinted_.erase(found));
+  auto& [bytes, taken, has_ended] = found->second;
+  taken = std::min(taken + room.number, bytes.size());
+  const std::size_t whole = std::string_view(bytes).substr(0, taken).rfind('\n') + 1;
+  const std::size_t printed = taken - whole >= longest_line_bytes ? taken : whole;
+  bytes.erase(0, printed);
+  taken -= printed;
+}
+
+void HostRanks::retell() {
+  for (auto& [key, unprinted] : unprinted_) {
+    const auto [rank, process, stream] = key;
+    const auto child = children_.find(rank);
+    const auto again = static_cast<std::int64_t>(std::exchange(unprinted.taken, 0));
+    if (child != children_.end() && child->second.number == process)
+      child->second.streams.at(stream).room -= again;
+    if (!unprinted.bytes.empty())
+      link_.send({Kind::output, rank, process, stream, 0, unprinted.bytes});
+    if (unprinted.has_ended) link_.send({Kind::output, rank, process, stream});
+  }
+  if (is_job_drainable_) link_.send({Kind::drainable});
+  for (const auto& [rank, end] : last_ends_) link_.send(end);
+  for (const auto& [rank, child] : children_)
+    link_.send({Kind::stopped, rank, child.number, 0, child.told_stop});
+}
+
+void HostRanks::kill(Rank rank) {
+  // One that the kernel holds must not hold up the agent, so it is not waited for.
+  Process& process = children_.at(rank).process.value();
+  process.signal(SIGKILL);
+  const std::optional<Exit> exit = process.wait_for(std::chrono::milliseconds(500));
+  if (!exit) process.let_go();
+  report_end(rank, exit.value_or(Exit{128 + SIGKILL, SIGKILL}));
+}
+
+void HostRanks::report_end(Rank rank, const Exit& exit) {
+  Child& child = children_.at(rank);
+  send_output(rank, child, /*takes_all=*/true);
+  for (const std::uint32_t stream : {0, 1}) send_output({Kind::output, rank, child.number, stream});
+  const Message end{Kind::ended,
+                    rank,
+                    child.number,
+                    static_cast<std::uint32_t>(exit.signal),
+                    static_cast<std::uint64_t>(exit.code),
+                    contents_of(file_of(rank, "notes"))};
+  link_.send(end);
+  if (setup_.is_lasting()) last_ends_[rank] = end;
+  children_.erase(rank);
+}
+
+void HostRanks::look_after() {
+  for (auto next = children_.begin(); next != children_.end();) {
+    auto& [rank, child] = *next++;
+    Process& process = child.process.value();
+    if (const std::optional<Exit> exit = process.wait_for({})) {
+      report_end(Rank{rank}, *exit);
+      continue;
+    }
+    send_output(rank, child, /*takes_all=*/false);
+    if (!child.stop_watch.is_due()) continue;
+    const auto stop = child.stop_watch.look(process.pid(), file_of(rank, "notes"));
+    const std::uint64_t word = stop ? stop->count() + 1 : 0;
+    if (std::exchange(child.told_stop, word) != word)
+      link_.send({Kind::stopped, rank, child.number, 0, word});
+  }
+  if (Clock::now() >= next_mending_) {
+    mend_files();
+    find_out_if_drainable();
+  }
+  if (setup_.slow_after_ms > 0 && Clock::now() >= next_work_report_) report_work();
+}
+
+void HostRanks::report_work() {
+  next_work_report_ = Clock::now() + bootstrap::WorkFile::period(setup_.slow_after());
+  std::map<Rank, wire::Work> laps;
+  std::uint64_t ran_ns = 0;
+  std::uint64_t busiest_ns = 0;
+  for (auto& [rank, child] : children_) {
+    const std::optional<wire::Work> total = bootstrap::WorkFile::read(file_of(rank, "work"));
+    if (!total || !heeds_notices(rank)) continue;
+    const wire::Work told = std::exchange(child.told_work, *total);
+    // The next program of a script begins at zero.
+    if (total->elapsed_ns <= told.elapsed_ns || total->expected_ns <= told.expected_ns ||
+        total->spent_ns <= told.spent_ns)
+      continue;
+    const wire::Work& lap = laps[rank] = *total - told;
+    ran_ns += lap.ran_ns;
+    busiest_ns = std::max(busiest_ns, lap.busiest_ns);
+  }
+  for (auto& [rank, lap] : laps) {
+    if (laps.size() > 1) lap.share_cores(cores_, ran_ns, busiest_ns);
+    link_.send({Kind::work, rank, children_.at(rank).number, 0, 0, wire::pack(lap)});
+  }
+}
+
+bool HostRanks::heeds_notices(Rank rank) const {
+  const auto notes = bootstrap::Notes::parse(contents_of(file_of(rank, "notes")));
+  return notes.has(bootstrap::Note::heeds_notices);
+}
+
+/// The supervisor tells all agents, since a host's new processes may have yet to say it themselves.
+void HostRanks::find_out_if_drainable() {
+  if (is_job_drainable_ || setup_.is_task || !setup_.variables.contains("LANDFALL_RECOVERS"))
+    return;
+  is_job_drainable_ = std::ranges::any_of(
+      children_, [this](const auto& each) { return heeds_notices(each.first); });
+  if (is_job_drainable_) link_.send({Kind::drainable});
+}
+
+bool HostRanks::may_be_drained() {
+  find_out_if_drainable();
+  return is_job_drainable_ && !is_empty();
+}
+
+void HostRanks::signal(int signal_number) const {
+  for (const auto& [rank, child] : children_) child.process.value().signal(signal_number);
+}
+
+void HostRanks::end_all() {
+  // All at once, so that no rank lives to report the loss of another.
+  signal(SIGKILL);
+  while (!children_.empty()) kill(children_.begin()->first);
+}
+
+}  // namespace landfall::launch

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <tuple>
+
+#include "launch/link/agent_setup.hpp"
+#include "launch/link/link.hpp"
+#include "launch/process/guardian.hpp"
+#include "launch/process/process_tree.hpp"
+#include "os/affinity.hpp"
+#include "wire/work.hpp"
+
+namespace landfall::launch {
+
+/// An agent's children, and the files by which they find their job. None outlives the agent.
+class HostRanks {
+ public:
+  /// The arguments must outlive this object. It reports over `link`.
+  HostRanks(const AgentSetup& setup, Link& link, const Poller& poller);
+
+  /// For the messages from `start` to `flush`, and `drainable`.
+  void obey(const Message& order);
+  /// Passes on output, and reports the processes that have stopped or ended.
+  void look_after();
+  /// Tells a new supervisor all that the last may have taken with it.
+  void retell();
+  void signal(int signal_number) const;
+  [[nodiscard]] int registry() const { return guardian_.registry(); }
+  /// Kills them all, and reports that.
+  void end_all();
+  /// From now on, a process that is to start counts as ended by this signal.
+  void refuse_more(int signal_number) { refusal_ = signal_number; }
+  /// Whether there are any, in a job whose program has said on some host that it can be drained.
+  [[nodiscard]] bool may_be_drained();
+  [[nodiscard]] bool is_empty() const { return children_.empty(); }
+
+ private:
+  struct Stream {
+    os::Descriptor pipe{};
+    std::int64_t room = 0;  ///< For so many more bytes in the supervisor's memory.
+  };
+
+  struct Child {
+    std::uint32_t number = 0;
+    unsigned resumes = 0;
+    bool is_successor = false;
+    std::array<Stream, 2> streams{};
+    std::optional<Process> process{};
+    StopWatch stop_watch{};
+    std::uint64_t told_stop = 0;
+    wire::Work told_work{};
+  };
+
+  /// Of one stream, from the start of the first line that has not been printed whole.
+  struct Unprinted {
+    std::string bytes{};
+    std::size_t taken = 0;  ///< The supervisor has given back the room of so many.
+    bool has_ended = false;
+  };
+
+  void start(const Message& order);
+  void send_output(const Message& output);
+  void note_printed(const Message& room);
+  /// Returns the ends for the process.
+  std::array<os::Descriptor, 2> open_streams(Rank rank, Child& child) const;
+  void spawn(Rank rank, Child& child);
+  [[nodiscard]] Environment variables_of(Rank rank, const Child& child) const;
+  /// With `takes_all`, it ignores the room, and so sends all that is in the pipes.
+  void send_output(Rank rank, Child& child, bool takes_all);
+  void kill(Rank rank);
+  void report_end(Rank rank, const Exit& exit);
+  void report_work();
+  [[nodiscard]] bool heeds_notices(Rank rank) const;
+  void find_out_if_drainable();
+  void write_files();
+  void mend_files();
+  [[nodiscard]] std::filesystem::path file_of(Rank rank, const char* ending) const;
+
+  const AgentSetup& setup_;
+  Link& link_;
+  const Poller& poller_;
+  Guardian guardian_{{}};
+  std::string moves_;
+  std::string keeper_;
+  bool are_files_old_ = false;
+  bool is_job_drainable_ = false;
+  Clock::time_point next_mending_{};
+  Clock::time_point next_work_report_{};
+  std::size_t cores_ = os::allowed_cores().size();
+  int refusal_ = 0;
+  std::map<Rank, Child> children_;
+  // Only in a lasting job.
+  std::map<Rank, Message> last_ends_;
+  /// By rank, process and stream.
+  std::map<std::tuple<Rank, std::uint32_t, std::uint32_t>, Unprinted> unprinted_;
+};
+
+}  // namespace landfall::launch

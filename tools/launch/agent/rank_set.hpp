@@ -1,0 +1,72 @@
+#pragma once
+
+#include <csignal>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "landfall/types.hpp"
+#include "launch/base/output.hpp"
+#include "launch/base/ranks.hpp"
+#include "launch/output/output_relay.hpp"
+#include "launch/process/guardian.hpp"
+#include "launch/process/process.hpp"
+#include "launch/process/process_tree.hpp"
+
+namespace landfall::launch {
+
+struct RankSpec {
+  Command command{};
+  Environment environment{};
+  std::string pid_variable{};  ///< See `ProcessSpec`.
+};
+
+/// The ranks of a job as children of this process, and where their output goes.
+class RankSet final : public Ranks {
+ public:
+  /// `guardian` must outlive this object.
+  RankSet(Rank size, Output output, const Guardian& guardian);
+  ~RankSet() override;
+
+  [[nodiscard]] Rank size() const override { return static_cast<Rank>(slots_.size()); }
+
+  void start(Rank rank, RankSpec spec);
+  void restart(Rank rank) override;
+  void resume(unsigned count) override;
+  Process& set_aside(Rank rank);
+  /// Throws for a rank that was never started.
+  [[nodiscard]] Process& process(Rank rank) const;
+
+  /// It also passes on any receipt that the process waits for.
+  std::optional<Ending> ending_of(Rank rank) override;
+  std::optional<std::chrono::milliseconds> stop_of(Rank rank) override;
+  void kill(Rank rank) override { process(rank).signal(SIGKILL); }
+  void pass_on(int signal_number, bool ends_the_job) override;
+
+  /// Empty under `Output::inherited`.
+  [[nodiscard]] std::filesystem::path output_file(Rank rank) const { return file(rank, "out"); }
+  [[nodiscard]] std::filesystem::path errors_file(Rank rank) const { return file(rank, "err"); }
+
+ private:
+  struct Slot {
+    RankSpec spec;
+    std::vector<LabelledPipe> pipes;
+    std::unique_ptr<Process> process;
+    StopWatch stop_watch;
+    bool has_run = false;
+  };
+
+  [[nodiscard]] std::filesystem::path file(Rank rank, const char* stream) const;
+  [[nodiscard]] std::filesystem::path notes_file(Rank rank) const;
+
+  Output output_;
+  const Guardian& guardian_;
+  std::optional<OutputRelay> relay_;
+  std::vector<Slot> slots_;  // Destroyed first, so that the relay gets their last output.
+  std::vector<std::unique_ptr<Process>> set_aside_;
+};
+
+}  // namespace landfall::launch

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "landfall/hosts.hpp"
+
+namespace landfall::launch {
+
+/// Such as "node1:24598".
+std::string address_of(const std::string& host, std::uint16_t port);
+
+/// Only for ranks and commands, since it lacks what ssh needs.
+std::string as_hosts_file(std::span<const HostSlot> slots);
+
+}  // namespace landfall::launch

@@ -1,0 +1,187 @@
+#include "launch/commands/detached_host.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/file.h>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "bootstrap/directory/private_folder.hpp"
+#include "bootstrap/text.hpp"
+#include "launch/commands/detached.hpp"
+#include "launch/commands/job_finder.hpp"
+#include "launch/link/remote_start.hpp"
+#include "launch/output/output_folder.hpp"
+#include "launch/process/system.hpp"
+#include "membership/log.hpp"
+
+namespace landfall::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using bootstrap::PrivateFolder;
+using Kind = Message::Kind;
+using Errand = AgentSetup::Errand;
+
+constexpr std::chrono::milliseconds look_period{50};
+
+/// The shell's input holds the lock on the file `running`, so that ends with it or with its host.
+constexpr const char* run_and_note_status = R"sh(trap : HUP INT QUIT TERM USR1 USR2
+"$@"; status=$?; rm -f "$0/secret"
+[ -e "$0/lasting" ] || { echo $status >"$0/status.new"; mv "$0/status.new" "$0/status"; })sh";
+
+nlohmann::json id_in(const std::string& record) { return nlohmann::json::parse(record)["id"]; }
+
+void launch_in_background(const AgentSetup& setup) {
+  const fs::path folder = setup.job_dir;
+  checked(::chdir(setup.folder.c_str()), ("enter the working folder " + setup.folder).c_str());
+  PrivateFolder files(folder);
+  files.claim();
+  const os::Descriptor running(
+      ::open((folder / "running").c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!running && errno == EEXIST) {
+    throw std::invalid_argument(fmt::format(
+        "on {}, another job has had the folder {}: name a new one", own_host(), setup.job_dir));
+  }
+  checked(running ? ::flock(running.get(), LOCK_SH) : -1, "lock a file in the job's folder");
+  files.write(record_file, setup.record);
+  files.write("hosts", setup.hosts);
+  Environment variables = setup.variables;
+  if (!setup.secret.empty()) {
+    files.write("secret", setup.secret);
+    variables["LANDFALL_SECRET_FILE"] = folder / "secret";
+  }
+  Process({.command = wrapped({"/bin/sh", "-c", run_and_note_status, folder, this_program(), "run",
+                               detached_option, folder},
+                              setup.command),
+           .environment = variables,
+           .input = running.get(),
+           .output = folder / OutputFile{.stream = 0}.name(),
+           .errors = folder / OutputFile{.stream = 1}.name(),
+           .has_own_session = true})
+      .let_go();
+}
+
+/// Empty while the job runs.
+std::optional<int> status_in(const fs::path& folder) {
+  const bool is_running = is_running_in(folder);
+  const auto status = bootstrap::parse_number<int>(bootstrap::trim(contents_of(folder / "status")));
+  if (status || is_running) return status;
+  throw std::runtime_error(fmt::format(
+      "the job has left no status in {} on {}: that host has been restarted, its disk is full, or "
+      "the folder has been removed",
+      folder.string(), own_host()));
+}
+
+bool has_joined(const fs::path& folder) try {
+  Options job{.job_dir = job_dir_in(folder)};
+  find_remote_job(job);
+  if (!job.job_dir.empty() && !fs::exists(job.job_dir)) return false;
+  membership::Log log(job.job_dir.empty() ? membership::storage_of(job)
+                                          : membership::storage_in_folder(job.job_dir));
+  log.refresh();
+  return !log.jobs().empty();
+} catch (const std::exception&) {
+  return false;  // It is still starting, or has just ended.
+}
+
+/// Throws once nobody listens. A pulse shows that.
+void send_and_wait(Carrier& carrier, const Message& message) {
+  carrier.send(message);
+  for (;;) {
+    carrier.work([](const Message&) {});
+    if (carrier.is_closed()) throw std::runtime_error("nobody follows the job any more");
+    if (!carrier.has_unsent()) return;
+    std::array<pollfd, 2> streams{{{STDIN_FILENO, POLLIN, 0}, {STDOUT_FILENO, POLLOUT, 0}}};
+    ::poll(streams.data(), streams.size(), -1);
+  }
+}
+
+/// Only whole lines until the job `has_ended`, since the two streams may lead to one place. Returns
+/// whether there were any.
+bool send_more(const fs::path& folder, const OutputFile& file, std::uint64_t& sent, bool has_ended,
+               Carrier& carrier) {
+  std::ifstream input(folder / file.name());
+  std::string text;
+  input.seekg(static_cast<std::streamoff>(sent));
+  for (std::array<char, 64 << 10> bytes; input && text.find('\n') == std::string::npos;)
+    text.append(bytes.data(), input.read(bytes.data(), bytes.size()).gcount());
+  if (!input.is_open() || input.bad())
+    throw std::runtime_error("cannot read " + (folder / file.name()).string());
+  if (const std::size_t whole = text.rfind('\n') + 1; whole > 0 || !has_ended) text.resize(whole);
+  if (text.empty()) return false;
+  sent += text.size();
+  send_and_wait(carrier, {Kind::output, 0, file.term, file.stream, 0, std::move(text)});
+  return true;
+}
+
+int send_output(const fs::path& folder, std::map<std::string, std::uint64_t> sent,
+                Carrier& carrier) {
+  for (Clock::time_point next_pulse;;) {
+    const std::optional<int> status = status_in(folder);
+    bool has_more = false;
+    const OutputSizes sizes = output_in(folder);
+    for (const auto& [file, size] : sizes) {
+      if (has_more && file.stream == 0) break;  // An earlier supervisor's come first.
+      // A line that one of those could not finish comes again from the next.
+      const bool has_ended = status && file.term == sizes.rbegin()->first.term;
+      if (size > sent[file.name()])
+        has_more |= send_more(folder, file, sent[file.name()], has_ended, carrier);
+    }
+    if (has_more) continue;
+    if (status) return *status;
+    if (Clock::now() >= next_pulse) {
+      send_and_wait(carrier, {});
+      next_pulse = Clock::now() + pulse_period;
+    }
+    std::this_thread::sleep_for(look_period);
+  }
+}
+
+/// With these, the user's host finds the job for `landfall status` and the like.
+void send_job_folder(const fs::path& folder, Carrier& carrier) {
+  const PrivateFolder job(job_dir_in(folder));
+  for (const char* name : files_of_remote_job) {
+    if (const auto text = job.read(name))
+      send_and_wait(carrier, {.kind = Kind::file, .text = name + ('\n' + *text)});
+  }
+}
+
+}  // namespace
+
+void remove_files(const fs::path& folder) {
+  std::error_code ignored;
+  for (const char* name : {record_file, "output", "errors", status_file, running_file, lasting_file,
+                           "hosts", "secret"})
+    fs::remove(folder / name, ignored);
+  fs::remove(folder, ignored);
+}
+
+void attend_to_detached(const AgentSetup& setup, Carrier& carrier) {
+  const fs::path folder = setup.job_dir;
+  std::optional<int> status;
+  if (const std::string record = contents_of(folder / record_file);
+      setup.errand == Errand::attach && !record.empty() && id_in(record) != id_in(setup.record)) {
+    throw std::runtime_error(
+        fmt::format("on {}, the folder {} now belongs to another job", own_host(), setup.job_dir));
+  }
+  if (setup.errand == Errand::detach) {
+    launch_in_background(setup);
+    send_and_wait(carrier, {.kind = Kind::welcome, .number = 1});
+    while (!(status = status_in(folder)) && !has_joined(folder))
+      std::this_thread::sleep_for(look_period);
+    if (!status && !setup.hosts.empty()) send_job_folder(folder, carrier);
+  }
+  if (status || setup.errand == Errand::attach)
+    status = send_output(folder, setup.printed, carrier);
+  if (setup.errand == Errand::detach && status.value_or(0) != 0) {
+    remove_files(folder);
+    send_and_wait(carrier, {.kind = Kind::welcome, .number = 0});
+  }
+  send_and_wait(carrier,
+                {.kind = Kind::over, .number = static_cast<std::uint64_t>(status.value_or(0))});
+}
+
+}  // namespace landfall::launch

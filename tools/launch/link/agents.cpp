@@ -1,0 +1,346 @@
+#include "launch/link/agents.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "bootstrap/environment.hpp"
+#include "bootstrap/rpc/interfaces.hpp"
+#include "bootstrap/rpc/listener.hpp"
+#include "bootstrap/rpc/rpc_loop.hpp"
+#include "bootstrap/text.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = Message::Kind;
+
+constexpr auto tick = 50ms;
+constexpr auto time_for_a_hello = 10s;
+constexpr auto pause_between_tries = 5s;
+
+Message refusal(std::string why) { return {.kind = Kind::refusal, .text = std::move(why)}; }
+
+}  // namespace
+
+Agents::Agents(Plan plan, Handlers handlers)
+    : plan_(std::move(plan)),
+      handlers_(std::move(handlers)),
+      seats_(plan_.places),
+      time_to_come_(bootstrap::join_timeout_from_environment()) {
+  AgentSetup& setup = plan_.setup;
+  const bootstrap::Interfaces interfaces;
+  const bootstrap::Address any = bootstrap::wildcard_address(interfaces.has_ipv6());
+  listener_ = setup.port == 0 ? bootstrap::listen_in_range(any, 0, 0, 0)
+                              : bootstrap::try_listen({any, setup.port});
+  if (!listener_ && plan_.term > 1) listener_ = bootstrap::listen_in_range(any, 0, 0, 0);
+  if (!listener_) {
+    throw std::runtime_error(
+        fmt::format("port {}, on which the job's agents are to call, is in use, as by another job",
+                    setup.port));
+  }
+  setup.port = bootstrap::local_endpoint(listener_).port;
+  setup.supervisor.clear();
+  for (const bootstrap::Address& address : interfaces.candidates()) {
+    const std::string text = to_string(wire::Endpoint{address, setup.port});
+    setup.supervisor.emplace_back(bootstrap::trim(text.substr(0, text.rfind(':')), "[]"));
+  }
+}
+
+void Agents::begin(const Environment& variables, const std::optional<ProcessSpec>& step) {
+  if (step) step_.emplace(*step);
+  for (const auto& [name, value] : variables) plan_.setup.variables[name] = value;
+  thread_ = std::jthread(std::bind_front(&Agents::serve, this));
+}
+
+void Agents::serve(const std::stop_token& stop) {
+  bootstrap::RpcLoop rpc(setup().key());
+  rpc.serve(
+      listener_, [](const wire::Greeting& call) { return wire::Letter{{.purpose = call.purpose}}; },
+      [this](bootstrap::Outcome& call) {
+        if (!call.socket) return;
+        const auto carrier = std::make_shared<Carrier>(std::move(*call.socket));
+        carrier->watch(poller_, next_key_);
+        callers_.emplace(next_key_++, Caller{carrier});
+      });
+  Clock::time_point looked_at = Clock::now();
+  for (Clock::time_point next_pulse; !stop.stop_requested();) {
+    rpc.wait(looked_at + tick, poller_.signal());
+    const std::scoped_lock lock(mutex_);
+    for (const std::uint64_t key : poller_.take()) {
+      if (key < seats_.size()) read_start(static_cast<Place>(key));
+      if (const auto caller = callers_.find(key); caller != callers_.end())
+        read_caller(caller->second);
+    }
+    const Clock::time_point now = Clock::now();
+    if (now < looked_at + tick) continue;
+    // A pause of this process condemns no host.
+    const auto since = std::min<Clock::duration>(now - std::exchange(looked_at, now), pulse_period);
+    for (Place place = 0; place < seats_.size(); ++place) look_at(place, since);
+    for (Observer* const observer : observers_) observer->on_tick(since);
+    if (now < next_pulse) continue;
+    next_pulse = now + pulse_period;
+    for (Seat& seat : seats_) seat.link.send_pulse(is_followed_ ? 1 : 0);
+    std::erase_if(callers_, [&](const auto& entry) {
+      const Caller& caller = entry.second;
+      if (!caller.place)
+        return caller.carrier->is_closed() || now > caller.since + time_for_a_hello;
+      return seats_[*caller.place].link.carrier() != caller.carrier;
+    });
+  }
+}
+
+Place Agents::add_place(const std::string& name, const std::optional<std::string>& login) {
+  const Place place = places();
+  make_room(place, added_[place] = {name, login});
+  return place;
+}
+
+void Agents::make_room(Place place, const AddedPlace& added) {
+  const auto set = [place](std::vector<std::string>& list, const std::string& text) {
+    list.resize(std::max<std::size_t>(list.size(), place + 1));
+    list[place] = text;
+  };
+  if (place >= seats_.size()) seats_.resize(place + 1);
+  if (plan_.setup.is_lasting()) set(plan_.setup.names, added.name);
+  if (added.login) set(plan_.setup.logins, *added.login);
+}
+
+void Agents::open_link(Place place) {
+  if (std::exchange(seats_[place].has_link, true)) return;
+  handlers_.on_link(place);
+  if (status_) send(place, {.kind = Kind::over, .number = static_cast<std::uint64_t>(*status_)});
+}
+
+void Agents::summon(Place place, bool may_reboot) {
+  Seat& seat = seats_[place];
+  if (seat.has_link) return;
+  if (may_reboot) seat.next_try = pause_between_tries;
+  const Place family = plan_.fan_out == 0 ? 0 : place / plan_.fan_out;
+  // Only the first attempt goes through the parent, which may be lost by the time of a later one.
+  if (starts_agent_in(place) && family > 0 && seat.attempt == 0 && !added_.contains(place) &&
+      seats_[family - 1].has_link) {
+    seat.parent = family - 1;
+    send(family - 1, {Kind::start_agent, place, ++seat.attempt});
+  } else if (starts_agent_in(place)) {
+    start_from_here(place);
+  }
+  open_link(place);
+}
+
+void Agents::start_from_here(Place place) {
+  AgentSetup own = setup();
+  own.place = place;
+  own.attempt = ++seats_[place].attempt;
+  own.is_direct = true;
+  const auto doom = dooms_.find(place);
+  if (doom != dooms_.end() && std::chrono::system_clock::now() < doom->second.until)
+    own.doomed_boot = doom->second.boot;
+  seats_[place].start = std::make_unique<RemoteStart>(own, poller_, place, plan_.registry);
+}
+
+void Agents::try_from_here(Place place) try {
+  seats_[place].parent.reset();
+  if (!status_) start_from_here(place);
+} catch (const std::system_error& error) {
+  give_up(place, {no_connection}, error.what());
+}
+
+void Agents::send(Place place, const Message& message) {
+  Seat& seat = seats_[place];
+  if (!seat.has_link) return;
+  constexpr std::array orders{Kind::start, Kind::kill,        Kind::signal,
+                              Kind::move,  Kind::start_agent, Kind::release};
+  const bool is_held = plan_.term > 0 && std::ranges::count(orders, message.kind) > 0;
+  is_held ? seat.held.push_back(message) : seat.link.send(message);
+}
+
+Office Agents::office() const {
+  if (plan_.term == 0) return {};
+  return {setup().launch, plan_.term, setup().names.at(setup().place), setup().port};
+}
+
+void Agents::recall_places(const Notebook& kept) {
+  kept.get("added places", added_);
+  kept.get("dooms", dooms_);
+  for (const auto& [place, added] : added_) make_room(place, added);
+}
+
+void Agents::recall(const Notebook& kept) {
+  for (Place place = 0; place < seats_.size(); ++place) {
+    KeptSeat seat;
+    kept.get(page_of("seat", place), seat);
+    seats_[place].attempt = seat.attempt;
+    if (seat.life == 0) continue;
+    seats_[place].hello = {.life = seat.life, .port = seat.port};
+    open_link(place);
+  }
+}
+
+void Agents::remember(Notebook& notebook) {
+  notebook.put("added places", added_);
+  notebook.put("dooms", dooms_);
+  for (Place place = 0; place < seats_.size(); ++place) {
+    Seat& seat = seats_[place];
+    const Hello hello = seat.hello.value_or(Hello{});
+    notebook.put(page_of("seat", place),
+                 KeptSeat{hello.life, seat.attempt, static_cast<std::uint32_t>(hello.port)});
+    seat.releasable = seat.hello ? seat.held.size() : 0;
+  }
+}
+
+void Agents::release_orders() {
+  for (Seat& seat : seats_) {
+    for (; seat.releasable > 0; --seat.releasable, seat.held.pop_front())
+      seat.link.send(std::move(seat.held.front()));
+  }
+}
+
+void Agents::await_confirmations() {
+  const auto owes_one = [](const Seat& seat) {
+    return seat.link.is_open() && !seat.link.is_all_confirmed();
+  };
+  for (const auto end = Clock::now() + 200ms; Clock::now() < end;
+       std::this_thread::sleep_for(2ms)) {
+    const std::scoped_lock lock(mutex_);
+    if (std::ranges::none_of(seats_, owes_one)) return;
+  }
+}
+
+void Agents::dismiss_all(const std::string& why) {
+  for (const Seat& seat : seats_) {
+    if (seat.link.carrier()) seat.link.carrier()->send(refusal(why));
+  }
+}
+
+void Agents::send_to_all(const Message& message) {
+  for (Place place = 0; place < seats_.size(); ++place) send(place, message);
+}
+
+void Agents::give_up(Place place, const Exit& exit, const std::string& cause) {
+  Seat& seat = seats_[place];
+  if (seat.link.carrier()) seat.link.carrier()->close();
+  seat = {.attempt = seat.attempt,
+          .heard_bytes = seat.heard_bytes,
+          .has_stayed_away = !seat.hello && seat.silence >= time_to_come_};
+  is_any_lost_ = true;
+  handlers_.on_loss(place, exit, cause);
+}
+
+void Agents::read_start(Place place) {
+  if (!seats_[place].start) return;
+  const std::shared_ptr<Carrier> carrier = seats_[place].start->carrier();
+  const auto on_message = [&](const Message& message) {
+    // One that was held up may come after the agent has called instead.
+    if (message.kind != Kind::hello) return take(place, carrier, message);
+    if (!is_present(place)) take_hello(carrier, message);
+  };
+  note_heard(place, carrier,
+             seats_[place].start->work({on_message, std::bind_front(handlers_.on_text, place, 0),
+                                        std::bind_front(handlers_.on_text, place, 1)}));
+}
+
+void Agents::read_caller(Caller& caller) {
+  const std::size_t bytes = caller.carrier->work([&](const Message& message) {
+    if (caller.place) return take(*caller.place, caller.carrier, message);
+    if (message.kind != Kind::hello) return handlers_.on_request(*caller.carrier, message);
+    caller.place = take_hello(caller.carrier, message);
+  });
+  if (caller.place) note_heard(*caller.place, caller.carrier, bytes);
+}
+
+std::optional<Message> Agents::objection_to(const Hello& hello) const {
+  if (hello.launch != 0 && hello.launch != setup().launch)
+    return refusal("this agent belongs to an earlier launch of the job");
+  if (hello.place >= seats_.size() || hello.hosts != layout_)
+    return refusal("this agent's hosts file or options differ from those of the job");
+  // An election has begun, in which most of the job took part.
+  if (hello.term > plan_.term) std::_Exit(no_connection);
+  if (hello.term != 0 && hello.term < plan_.term)
+    return Message{.kind = Kind::office, .text = wire::pack(office())};
+  const Seat& seat = seats_[hello.place];
+  if (seat.hello && seat.hello->life == hello.life) return std::nullopt;
+  const bool is_summoned = is_awaited(hello.place) && hello.attempt == seat.attempt;
+  if (hello.was_welcomed != 0 || (starts_agent_in(hello.place) && !is_summoned))
+    return refusal("the job has gone on without this agent");
+  if (seat.link.is_open() && seat.silence < longest_lull)
+    return Message{.kind = Kind::busy, .text = "the job has an agent for this host already"};
+  return std::nullopt;
+}
+
+std::optional<Place> Agents::take_hello(const std::shared_ptr<Carrier>& carrier,
+                                        const Message& message) {
+  if (message.text.size() != sizeof(Hello)) return std::nullopt;
+  const auto hello = wire::load<Hello>(std::as_bytes(std::span(message.text)));
+  if (const std::optional<Message> objection = objection_to(hello)) {
+    carrier->send(*objection);
+    return std::nullopt;
+  }
+  Seat& seat = seats_[hello.place];
+  if (seat.hello && seat.hello->life != hello.life)
+    give_up(hello.place, {no_connection}, "a new agent has taken its place");
+  if (seat.hello && seat.hello->carriers > hello.carriers) return std::nullopt;
+  has_any_come_ = true;
+  seat.hello = hello;
+  seat.parent.reset();
+  seat.closed_for = {};
+  open_link(hello.place);
+  carrier->send({.kind = Kind::welcome, .number = setup().launch, .text = wire::pack(office())});
+  const bool is_new = !has_arrived(hello.place);
+  seat.link.attach(carrier);
+  if (!is_new || plan_.term == 0) return hello.place;
+  for (Observer* const observer : observers_) observer->on_arrival(hello.place, hello);
+  ::kill(::getpid(), SIGCHLD);  // Its orders wait for the supervisor's next look.
+  return hello.place;
+}
+
+void Agents::take(Place place, const std::shared_ptr<Carrier>& carrier, const Message& message) {
+  Link& link = seats_[place].link;
+  if (link.carrier() != carrier || !link.accept(message)) return;
+  for (Observer* const observer : observers_) observer->on_message(place, message);
+  if (message.kind != Kind::unreached) return handlers_.on_message(place, message);
+  if (message.rank < seats_.size() && seats_[message.rank].parent == place)
+    try_from_here(message.rank);
+}
+
+void Agents::note_heard(Place place, const std::shared_ptr<Carrier>& carrier, std::size_t bytes) {
+  Seat& seat = seats_[place];
+  if (seat.link.carrier() != carrier || bytes == 0) return;
+  seat.silence = {};
+  seat.heard_bytes += bytes;
+  if (seat.link.owes_a_confirmation()) seat.link.send_pulse();
+}
+
+void Agents::look_at(Place place, Clock::duration since_last_look) {
+  Seat& seat = seats_[place];
+  if (!seat.has_link) return;
+  seat.silence += since_last_look;
+  if (has_arrived(place) && !seat.link.is_open()) seat.closed_for += since_last_look;
+  if (status_) return;
+  if (is_present(place)) {
+    if (seat.closed_for > time_to_call_again) return give_up(place, {no_connection}, "it has gone");
+    if (seat.silence > std::chrono::seconds(setup().patience))
+      give_up(place, {no_connection}, "it does not answer");
+  } else if (seat.parent) {
+    if (!seats_[*seat.parent].has_link) try_from_here(place);
+  } else if (!seat.start) {
+    if (const std::optional<Exit> exit = step_ ? step_->wait_for({}) : std::nullopt)
+      return give_up(place, exit->ok() ? Exit{no_connection} : *exit, "srun " + exit->describe());
+    if (step_ && !has_any_come_) seat.silence = {};  // It may wait for its nodes.
+    if (seat.silence > time_to_come_) give_up(place, {no_connection}, "it has not called");
+  } else if (const std::optional<Exit> exit = seat.start->process().wait_for({})) {
+    read_start(place);
+    if (is_present(place)) return;
+    if (seat.next_try && exit->code == no_connection && seat.silence < time_to_come_) {
+      if (seat.silence < *seat.next_try) return;
+      seat.next_try = seat.silence + pause_between_tries;
+      return try_from_here(place);
+    }
+    give_up(place, exit->ok() ? Exit{no_connection} : *exit,
+            "the command that was to start it " + exit->describe());
+  }
+}
+
+}  // namespace landfall::launch

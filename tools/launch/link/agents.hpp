@@ -1,0 +1,212 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "launch/base/printing.hpp"
+#include "launch/link/remote_start.hpp"
+
+namespace landfall::launch {
+
+/// The supervisor's end of the links to a job's agents. It starts them, or waits for those that
+/// others start, and finds the ones that are lost. It knows nothing of ranks.
+///
+/// A thread serves the links, since the supervisor may have to wait for its log. That calls the
+/// handlers with `mutex()` locked, and everybody else locks it too.
+class Agents {
+ public:
+  /// It is called as the handlers are.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    /// For the first hello of a link.
+    virtual void on_arrival(Place place, const Hello& hello) = 0;
+    virtual void on_message(Place place, const Message& message) = 0;
+    virtual void on_tick(Clock::duration since_last) = 0;
+  };
+
+  /// What the next supervisor of a lasting job knows of a place.
+  struct KeptSeat {
+    std::uint64_t life = 0;
+    std::uint32_t attempt = 0;
+    std::uint32_t port = 0;
+  };
+
+  struct Handlers {
+    /// The place has a new link, on which nothing has been sent.
+    std::function<void(Place)> on_link;
+    std::function<void(Place, const Message&)> on_message;
+    /// `exit` is that of ssh, or `no_connection`. What was sent to the agent is dropped.
+    std::function<void(Place, const Exit&, const std::string& cause)> on_loss;
+    /// For a line that the command which starts an agent has printed.
+    std::function<void(Place, std::size_t stream, std::string_view line)> on_text;
+    /// For each message of a caller that is no agent.
+    std::function<void(Carrier&, const Message&)> on_request;
+  };
+
+  struct Plan {
+    /// The agents in the places that have a login are started from here. Any port will do for 0.
+    AgentSetup setup;
+    Place places = 0;
+    /// Each agent starts so many others, and this process as many. 0: it starts all.
+    unsigned fan_out = 0;
+    int registry = -1;          ///< As in `ProcessSpec`.
+    bool shares_agents = true;  ///< Otherwise each berth has a place of its own.
+    std::uint64_t term = 0;     ///< 0 unless the job is lasting.
+  };
+
+  /// It listens at once, and serves from `begin` on.
+  Agents(Plan plan, Handlers handlers);
+  /// `variables` are added to those of the setup. A `step` starts all agents, once.
+  void begin(const Environment& variables, const std::optional<ProcessSpec>& step = {});
+  /// No handler is called after this, which must not have the mutex.
+  void stop() { thread_ = {}; }
+
+  [[nodiscard]] std::mutex& mutex() { return mutex_; }
+  [[nodiscard]] const AgentSetup& setup() const { return plan_.setup; }
+  [[nodiscard]] bool shares_agents() const { return plan_.shares_agents; }
+  [[nodiscard]] Place places() const { return static_cast<Place>(seats_.size()); }
+
+  /// For a host that comes later. Its agent is started from here if it has a `login`.
+  Place add_place(const std::string& name, const std::optional<std::string>& login);
+  /// Starts an agent there or begins to wait for one, unless it has one. Throws if that fails.
+  /// A host that `may_reboot` is tried again and again, for as long as a `join` would wait.
+  void summon(Place place, bool may_reboot);
+  /// Its agent has had SIGTERM, so no other is started there in that boot, until the host should
+  /// long have been switched off. One that the user starts is welcome.
+  void doom(Place place, const std::string& boot) {
+    dooms_[place] = {boot, std::chrono::system_clock::now() + time_to_be_switched_off};
+  }
+  void reprieve(Place place) { dooms_.erase(place); }
+  void reprieve_all() { dooms_.clear(); }
+  /// It is dropped if the place has no agent, and awaits none.
+  void send(Place place, const Message& message);
+  void send_to_all(const Message& message);
+  void give_up(Place place, const Exit& exit, const std::string& cause);
+
+  [[nodiscard]] bool is_present(Place place) const { return seats_[place].hello.has_value(); }
+  [[nodiscard]] std::uint64_t life_of(Place place) const {
+    return seats_[place].hello.value_or(Hello{}).life;
+  }
+  [[nodiscard]] bool is_awaited(Place place) const {
+    return seats_[place].has_link && !is_present(place);
+  }
+  [[nodiscard]] bool starts_agent_in(Place place) const { return place < setup().logins.size(); }
+  /// Whether the place has an agent, or may get another.
+  [[nodiscard]] bool is_usable(Place place) const {
+    return seats_[place].has_link || (!step_ && !seats_[place].has_stayed_away);
+  }
+  [[nodiscard]] Clock::duration silence_of(Place place) const { return seats_[place].silence; }
+  /// Counts the bytes that have come from its agents.
+  [[nodiscard]] std::uint64_t heard_from(Place place) const { return seats_[place].heard_bytes; }
+
+  // For a lasting job. An order about a process is held there until the ledger has its cause.
+
+  /// It must last until `stop`.
+  void observe(Observer& observer) { observers_.push_back(&observer); }
+  [[nodiscard]] std::uint64_t term() const { return plan_.term; }
+  [[nodiscard]] Office office() const;
+  void recall_places(const Notebook& kept);
+  void recall(const Notebook& kept);
+  void remember(Notebook& notebook);
+  /// Those that were held at the last `remember`, for agents that had come by then.
+  void release_orders();
+  [[nodiscard]] const std::optional<Hello>& hello_of(Place place) const {
+    return seats_[place].hello;
+  }
+  /// Whether its agent has called this supervisor, and is not only recalled.
+  [[nodiscard]] bool has_arrived(Place place) const {
+    return seats_[place].link.carrier() != nullptr;
+  }
+  [[nodiscard]] bool is_heard(Place place) const {
+    return has_arrived(place) && silence_of(place) < longest_lull;
+  }
+  void set_followed(bool is_followed) { is_followed_ = is_followed; }
+  /// For a moment at most. It must not have the mutex.
+  void await_confirmations();
+  void dismiss_all(const std::string& why);
+
+  /// Tells the agents that the job has ended with this status, and waits until they have gone.
+  /// Returns the status, which the failure of a command that started one may change. It must not
+  /// have the mutex.
+  int conclude(int status, Printer& errors);
+
+ private:
+  /// An agent that lives finds its carrier dead within a lull, and then calls.
+  static constexpr auto time_to_call_again = longest_lull + std::chrono::milliseconds(1500);
+
+  struct Seat {
+    bool has_link = false;
+    Link link{};
+    std::optional<Hello> hello{};  ///< The last, of the agent that is there.
+    std::uint32_t attempt = 0;
+    std::optional<Place> parent{};  ///< Whose agent is starting this one.
+    std::unique_ptr<RemoteStart> start{};
+    Clock::duration silence{};
+    Clock::duration closed_for{};
+    std::optional<Clock::duration> next_try{};  ///< A silence, if the host may be rebooting.
+    std::uint64_t heard_bytes = 0;
+    bool has_stayed_away = false;  ///< For as long as a `join` waits.
+    std::deque<Message> held{};
+    std::size_t releasable = 0;
+  };
+
+  struct Doom {
+    std::string boot{};
+    std::chrono::system_clock::time_point until{};
+
+    static auto fields(auto& m) { return std::tie(m.boot, m.until); }
+  };
+
+  struct AddedPlace {
+    std::string name{};
+    std::optional<std::string> login{};
+
+    static auto fields(auto& m) { return std::tie(m.name, m.login); }
+  };
+
+  struct Caller {
+    std::shared_ptr<Carrier> carrier;
+    Clock::time_point since = Clock::now();
+    std::optional<Place> place{};
+  };
+
+  void serve(const std::stop_token& stop);
+  void make_room(Place place, const AddedPlace& added);
+  void open_link(Place place);
+  void start_from_here(Place place);
+  void try_from_here(Place place);
+  void read_start(Place place);
+  void read_caller(Caller& caller);
+  /// Returns the place, if the agent has it from now on.
+  std::optional<Place> take_hello(const std::shared_ptr<Carrier>& carrier, const Message& message);
+  [[nodiscard]] std::optional<Message> objection_to(const Hello& hello) const;
+  void take(Place place, const std::shared_ptr<Carrier>& carrier, const Message& message);
+  void note_heard(Place place, const std::shared_ptr<Carrier>& carrier, std::size_t bytes);
+  void look_at(Place place, Clock::duration since_last_look);
+  /// Whether the agent or its command is still there, and whether that must be waited for.
+  std::pair<bool, bool> look_at_the_end(Place place, int& status, Printer& errors);
+
+  Plan plan_;
+  Handlers handlers_;
+  std::uint64_t layout_ = plan_.setup.hash_of_layout();
+  std::vector<Observer*> observers_;
+  bool is_followed_ = false;
+  std::mutex mutex_;
+  os::Descriptor listener_;
+  Poller poller_;
+  std::vector<Seat> seats_;
+  std::map<Place, AddedPlace> added_;
+  std::map<Place, Doom> dooms_;
+  std::map<std::uint64_t, Caller> callers_;  ///< Their keys follow those of the places.
+  std::uint64_t next_key_ = std::uint64_t{1} << 32;
+  std::optional<Process> step_;
+  bool has_any_come_ = false;
+  bool is_any_lost_ = false;
+  Clock::duration time_to_come_;
+  std::optional<int> status_;
+  std::jthread thread_;
+};
+
+}  // namespace landfall::launch

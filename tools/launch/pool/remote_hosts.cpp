@@ -1,0 +1,271 @@
+// The part of `RemoteRanks` that puts ranks on other hosts: spares, successors and hosts that come.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "launch/base/hosts_text.hpp"
+#include "launch/pool/remote_ranks.hpp"
+
+namespace landfall::launch {
+
+using Kind = Message::Kind;
+
+void RemoteRanks::name_hosts() {
+  const auto name = [this](const Berth& berth) {
+    hosts_[berth.place].name = berth.slot.host;
+    places_[berth.slot.host].insert(berth.place);
+  };
+  for (const State& rank : ranks_) {
+    if (rank.has_berth) name(rank.berth);
+  }
+  for (const auto& [rank, successor] : successors_) name(successor.berth);
+  std::ranges::for_each(spares_.ready(), name);
+  for (const auto& [host, absence] : spares_.absences())
+    std::ranges::for_each(absence.berths, name);
+}
+
+std::vector<Place> RemoteRanks::places_of(const std::string& host) const {
+  const auto found = places_.find(host);
+  if (found == places_.end()) return {};
+  return {found->second.begin(), found->second.end()};
+}
+
+/// A host that is away is tried again and again, and its failures are not worth a line each.
+void RemoteRanks::take_text(Place place, std::size_t stream, std::string_view line) {
+  Host& host = hosts_[place];
+  if (stream == 1) host.last_error = line;
+  if (host.running.empty() && agents_.is_awaited(place)) return;
+  output_.print(stream, fmt::format("{}{}\n", host.label, line));
+}
+
+RemoteRanks::Presence RemoteRanks::presence(Place place) const {
+  if (agents_.is_awaited(place)) return Presence::awaited;
+  if (!agents_.is_present(place)) return Presence::absent;
+  const Host& host = hosts_[place];
+  const bool is_going = host.has_notice || host.is_released || host.is_leaving ||
+                        agents_.silence_of(place) >= longest_lull;
+  if (is_going) return Presence::going;
+  // A new supervisor knows of it only from the last.
+  return agents_.has_arrived(place) ? Presence::heard : Presence::awaited;
+}
+
+RemoteRanks::Presence RemoteRanks::presence_of(Place place) {
+  const std::scoped_lock lock(agents_.mutex());
+  return presence(place);
+}
+
+std::uint64_t RemoteRanks::life_of(Place place) {
+  const std::scoped_lock lock(agents_.mutex());
+  return agents_.life_of(place);
+}
+
+std::vector<std::string> RemoteRanks::hosts_with_notice() {
+  const std::scoped_lock lock(agents_.mutex());
+  std::vector<std::string> names;
+  for (const Host& host : hosts_) {
+    if (host.has_notice && !host.is_released) names.push_back(host.name);
+  }
+  return names;
+}
+
+bool RemoteRanks::is_under_notice(Rank rank) {
+  const std::scoped_lock lock(agents_.mutex());
+  const Place place = ranks_[rank].berth.place;
+  // An agent repeats its notice to a new supervisor.
+  return hosts_[place].has_notice || hosts_[place].is_leaving ||
+         (agents_.is_present(place) && !agents_.has_arrived(place));
+}
+
+bool RemoteRanks::may_take(const Berth& spare) const {
+  const Presence now = presence(spare.place);
+  return !is_draining(spare.slot.host) && now != Presence::going &&
+         (agents_.is_present(spare.place) || agents_.starts_agent_in(spare.place));
+}
+
+bool RemoteRanks::is_fit(const Berth& spare) {
+  const std::scoped_lock lock(agents_.mutex());
+  return may_take(spare);
+}
+
+void RemoteRanks::add_host(const std::string& host, const std::vector<HostSlot>& slots) {
+  const std::scoped_lock lock(agents_.mutex());
+  const bool starts_agents = agents_.starts_agent_in(0);
+  std::optional<Place> place;
+  for (const HostSlot& slot : slots) {
+    if (slot.host != host) continue;
+    if (!place || !agents_.shares_agents()) {
+      const std::string& login = slot.login.empty() ? host : slot.login;
+      place = agents_.add_place(host, starts_agents ? std::optional(login) : std::nullopt);
+    }
+    spares_.set_aside(Berth{slot, *place});
+  }
+  hosts_.resize(agents_.places());
+  name_hosts();
+}
+
+void RemoteRanks::summon(Place place) {
+  const std::scoped_lock lock(agents_.mutex());
+  try {
+    if (agents_.starts_agent_in(place)) agents_.summon(place, /*may_reboot=*/false);
+  } catch (const std::system_error& error) {
+    hosts_[place].problem = error.what();
+  }
+}
+
+std::string RemoteRanks::problem_of(const std::string& host) {
+  const std::scoped_lock lock(agents_.mutex());
+  for (const Place place : places_of(host)) {
+    // The loss of an agent that was released says nothing of the next.
+    if (!hosts_[place].problem.empty() && !hosts_[place].is_released &&
+        presence(place) == Presence::absent)
+      return hosts_[place].problem;
+  }
+  return {};
+}
+
+void RemoteRanks::forget_problem(const std::string& host) {
+  const std::scoped_lock lock(agents_.mutex());
+  for (const Place place : places_of(host)) {
+    hosts_[place].problem.clear();
+    agents_.reprieve(place);
+  }
+}
+
+void RemoteRanks::forget_last_agent(Place place) {
+  const std::scoped_lock lock(agents_.mutex());
+  const Host& host = hosts_[place];
+  const bool has_left = host.is_released && host.is_leaving && (!council_ || host.has_resigned);
+  if (host.running.empty() && agents_.is_present(place) && agents_.starts_agent_in(place) &&
+      (has_left || agents_.silence_of(place) >= longest_lull))
+    agents_.give_up(place, {no_connection}, {});
+}
+
+bool RemoteRanks::release(const std::string& host) {
+  const std::scoped_lock lock(agents_.mutex());
+  bool is_free = true;
+  for (const Place place : places_of(host)) {
+    Host& each = hosts_[place];
+    if (presence(place) == Presence::absent) continue;
+    if (!std::exchange(each.is_released, true)) agents_.send(place, {Kind::release});
+    // A lasting job counts the agent's vote until it has resigned, and may have its supervisor
+    // there.
+    const bool is_needed = council_ && (place == agents_.setup().place ||
+                                        (agents_.is_heard(place) && !each.has_resigned));
+    is_free = is_free && !is_needed;
+  }
+  return is_free;
+}
+
+/// Only a host that has dropped out of sight comes back by itself. Any other was given up for a
+/// reason that its agent does not show, as by the operator.
+void RemoteRanks::free_berth(State& state, bool is_host_lost) {
+  if (!std::exchange(state.has_berth, false)) return;
+  const Berth& berth = state.berth;
+  const std::string& host = berth.slot.host;
+  if (is_draining(host)) return spares_.put(berth);
+  // After a quick reboot, the agent that is heard is the next one.
+  const bool has_lost_its_agent = state.ending && state.ending->cause == Ending::Cause::host_lost;
+  if (has_lost_its_agent || presence(berth.place) != Presence::heard) {
+    spares_.note_loss(host, Calendar::now());
+  } else if (is_host_lost) {
+    spares_.set_aside(host);
+  }
+  spares_.set_aside(berth);
+}
+
+void RemoteRanks::vacate(Rank rank) {
+  if (!ranks_[rank].has_berth) return;
+  const std::scoped_lock lock(agents_.mutex());
+  free_berth(ranks_[rank], /*is_host_lost=*/false);
+}
+
+std::map<Rank, wire::Work> RemoteRanks::take_work() {
+  const std::scoped_lock lock(agents_.mutex());
+  return std::exchange(work_, {});
+}
+
+void RemoteRanks::tell_of_move(Rank rank, const Berth& berth) {
+  const std::string line = fmt::format("{} {}", rank, as_hosts_file({&berth.slot, 1}));
+  agents_.send_to_all({.kind = Kind::move, .number = moves_.size(), .text = line});
+  moves_ += line;
+}
+
+std::optional<std::string> RemoteRanks::move(Rank rank, bool is_host_lost) {
+  const std::scoped_lock lock(agents_.mutex());
+  State& state = ranks_[rank];
+  // The lost host may be a spare that has other slots.
+  const std::optional<Berth> spare = spares_.take([&](const Berth& each) {
+    return may_take(each) && !(is_host_lost && each.slot.host == state.berth.slot.host);
+  });
+  if (!spare) return std::nullopt;
+  hosts_[state.berth.place].running.erase(rank);
+  free_berth(state, is_host_lost);
+  state.berth = *spare;
+  state.has_berth = true;
+  tell_of_move(rank, *spare);
+  return spare->slot.host;
+}
+
+bool RemoteRanks::start_successor(Rank rank) {
+  const std::scoped_lock lock(agents_.mutex());
+  const std::optional<Berth> spare = spares_.take(std::bind_front(&RemoteRanks::may_take, this));
+  if (!spare) return false;
+  State& successor = successors_[rank];
+  successor = {.berth = *spare,
+               .process = ++ranks_[rank].last_process,
+               .resumes = resumes_,
+               .is_successor = true};
+  Host& host = hosts_[spare->place];
+  if (host.running.empty()) host.label = fmt::format("[{}] ", rank);
+  tell_of_move(rank, *spare);
+  try {
+    agents_.summon(spare->place, /*may_reboot=*/false);
+    send_start(rank, successor);
+  } catch (const std::system_error&) {
+    successor.ending = {rank, {no_connection}, Ending::Cause::host_lost};
+  }
+  return true;
+}
+
+bool RemoteRanks::take_for_successor(Place place, const Message& message) {
+  const auto found = successors_.find(message.rank);
+  if (found == successors_.end() || found->second.berth.place != place ||
+      found->second.process != message.process)
+    return false;
+  if (message.kind == Kind::stopped && message.number > 0)
+    found->second.stop.emplace(message.number - 1);
+  if (message.kind == Kind::stopped && message.number == 0) found->second.stop.reset();
+  if (message.kind != Kind::ended) return true;
+  found->second.ending = ending_in(message);
+  ::kill(::getpid(), SIGCHLD);
+  return true;
+}
+
+bool RemoteRanks::has_lost_successor(Rank rank) {
+  const std::scoped_lock lock(agents_.mutex());
+  const State& successor = successors_.at(rank);
+  return successor.ending || successor.stop || presence(successor.berth.place) == Presence::going;
+}
+
+void RemoteRanks::drop_successor(Rank rank) {
+  const std::scoped_lock lock(agents_.mutex());
+  const State successor = std::move(successors_.extract(rank).mapped());
+  agents_.send(successor.berth.place, {Kind::kill, rank, successor.process});
+  spares_.put(successor.berth);
+  if (ranks_[rank].has_berth) tell_of_move(rank, ranks_[rank].berth);
+}
+
+void RemoteRanks::adopt_successor(Rank rank) {
+  const std::scoped_lock lock(agents_.mutex());
+  State& state = ranks_[rank];
+  hosts_[state.berth.place].running.erase(rank);
+  free_berth(state, /*is_host_lost=*/false);
+  const std::uint32_t last_process = state.last_process;
+  work_.erase(rank);  // It would count against the new host.
+  state = std::move(successors_.extract(rank).mapped());
+  state.last_process = last_process;
+  if (!state.ending) hosts_[state.berth.place].running.insert(rank);
+}
+
+}  // namespace landfall::launch

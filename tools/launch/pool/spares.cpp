@@ -1,0 +1,65 @@
+#include "launch/pool/spares.hpp"
+
+#include <algorithm>
+
+namespace landfall::launch {
+
+std::optional<Berth> Spares::take(absl::FunctionRef<bool(const Berth&)> is_fit) {
+  const auto found = std::ranges::find_if(ready_, is_fit);
+  if (found == ready_.end()) return std::nullopt;
+  Berth berth = std::move(*found);
+  ready_.erase(found);
+  return berth;
+}
+
+void Spares::put(const Berth& berth) {
+  const auto absence = absences_.find(berth.slot.host);
+  const bool is_away = absence != absences_.end() && absence->second.is_whole;
+  (is_away ? absence->second.berths : ready_).push_back(berth);
+}
+
+Spares::Absence& Spares::set_aside(const std::string& host) {
+  Absence& absence = absences_[host];
+  absence.is_whole = true;
+  absence.is_slow = false;
+  absence.until = Calendar::time_point::max();
+  const auto is_there = [&](const Berth& berth) { return berth.slot.host == host; };
+  std::ranges::copy_if(ready_, std::back_inserter(absence.berths), is_there);
+  std::erase_if(ready_, is_there);
+  return absence;
+}
+
+Spares::Absence& Spares::note_loss(const std::string& host, Calendar::time_point now) {
+  if (Absence& known = absences_[host]; known.is_whole) return known;
+  Losses& losses = losses_[host];
+  if (now >= losses.forgotten_at) losses.count = 0;
+  const auto pause = std::min<Calendar::duration>(
+      first_pause * (1 << std::min<std::uint32_t>(losses.count++, 16)), longest_pause);
+  losses.forgotten_at = now + pause + longest_pause;
+  Absence& absence = set_aside(host);
+  absence.until = absence.next_try = now + pause;
+  return absence;
+}
+
+void Spares::bring_back(const std::string& host) {
+  if (auto absence = absences_.extract(host))
+    std::ranges::move(absence.mapped().berths, std::back_inserter(ready_));
+}
+
+void Spares::set_aside_as_slow(const std::string& host, Calendar::time_point until) {
+  if (absences_[host].is_whole) return;
+  Absence& absence = set_aside(host);
+  absence.until = absence.next_try = until;
+  absence.is_slow = true;
+}
+
+bool Spares::bring_back_if_slow(const std::optional<std::string>& host) {
+  std::vector<std::string> slow;
+  for (const auto& [name, absence] : absences_) {
+    if (absence.is_slow && host.value_or(name) == name) slow.push_back(name);
+  }
+  for (const std::string& name : slow) bring_back(name);
+  return !slow.empty();
+}
+
+}  // namespace landfall::launch

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <chrono>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "landfall/hosts.hpp"
+#include "launch/base/notebook.hpp"
+#include "launch/base/place.hpp"
+
+namespace landfall::launch {
+
+/// Room for one rank under an agent.
+struct Berth {
+  HostSlot slot;
+  Place place = 0;
+
+  static auto fields(auto& m) {
+    return std::tie(m.slot.host, m.slot.port, m.slot.login, m.slot.rack, m.place);
+  }
+};
+
+/// The next supervisor's steady clock has another start.
+using Calendar = std::chrono::system_clock;
+
+/// The berths that have no process: those that are ready for one, and those of hosts that are away.
+class Spares {
+ public:
+  static constexpr std::chrono::seconds first_pause{5};
+  static constexpr std::chrono::hours longest_pause{1};
+
+  struct Absence {
+    std::vector<Berth> berths{};
+    /// Otherwise the host is in use, and only these berths of it are not.
+    bool is_whole = false;
+    /// When it may be used again. The maximum: once the user has added it.
+    Calendar::time_point until = Calendar::time_point::max();
+    Calendar::time_point next_try{};  ///< To start an agent there.
+    bool has_lost_its_agent = false;
+    bool is_slow = false;  ///< Nothing else speaks against it.
+    /// The life of the agent that was last seen in each place. The next may follow it with no gap.
+    std::map<Place, std::uint64_t> lives{};
+
+    static auto fields(auto& m) {
+      return std::tie(m.berths, m.is_whole, m.until, m.next_try, m.has_lost_its_agent, m.is_slow,
+                      m.lives);
+    }
+  };
+
+  Spares() = default;
+  explicit Spares(std::vector<Berth> ready) : ready_(std::move(ready)) {}
+
+  [[nodiscard]] const std::vector<Berth>& ready() const { return ready_; }
+  /// By host.
+  std::map<std::string, Absence>& absences() { return absences_; }
+
+  std::optional<Berth> take(absl::FunctionRef<bool(const Berth&)> is_fit);
+  /// It is ready, unless its host is away.
+  void put(const Berth& berth);
+  /// Only the user brings these back.
+  void set_aside(const Berth& berth) { absences_[berth.slot.host].berths.push_back(berth); }
+  Absence& set_aside(const std::string& host);
+  /// The host may come back after a pause. That doubles with each loss, until the host has lasted
+  /// for the longest pause. Nothing changes for one that is away already.
+  Absence& note_loss(const std::string& host, Calendar::time_point now);
+  void bring_back(const std::string& host);
+  void set_aside_as_slow(const std::string& host, Calendar::time_point until);
+  /// That host, or else all. Returns whether any was away only for being slow.
+  bool bring_back_if_slow(const std::optional<std::string>& host = {});
+
+  static auto fields(auto& m) { return std::tie(m.ready_, m.absences_, m.losses_); }
+
+ private:
+  struct Losses {
+    std::uint32_t count = 0;
+    Calendar::time_point forgotten_at{};
+
+    static auto fields(auto& m) { return std::tie(m.count, m.forgotten_at); }
+  };
+
+  std::vector<Berth> ready_;
+  std::map<std::string, Absence> absences_;
+  std::map<std::string, Losses> losses_;
+};
+
+}  // namespace landfall::launch

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "launch/process/input_socket.hpp"
+#include "launch/process/process.hpp"
+
+namespace landfall::launch {
+
+/// A job's folders, and a small process that cleans up when this object or this process is gone:
+/// it kills the process groups still registered with it, then removes the folders.
+class Guardian {
+ public:
+  /// A `job_dir` that exists already must be empty and unused, and is left in place afterwards.
+  explicit Guardian(const std::filesystem::path& job_dir);
+  ~Guardian();
+
+  [[nodiscard]] int registry() const { return socket_.ours.get(); }
+  /// For the launcher's own files. It is made again if a cleaner has taken it.
+  [[nodiscard]] const std::filesystem::path& scratch() const;
+  [[nodiscard]] const std::filesystem::path& job_dir() const { return job_dir_; }
+
+ private:
+  InputSocket socket_ = InputSocket::open();
+  std::filesystem::path scratch_;
+  std::filesystem::path job_dir_;
+  os::Descriptor claim_;
+  std::optional<Process> process_;
+};
+
+}  // namespace landfall::launch

@@ -1,0 +1,125 @@
+#pragma once
+
+#include <future>
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "bootstrap/directory/resolver.hpp"
+#include "bootstrap/rpc/rpc_loop.hpp"
+#include "launch/link/agent_setup.hpp"
+#include "launch/link/link.hpp"
+#include "launch/process/guardian.hpp"
+#include "launch/process/process.hpp"
+#include "launch/takeover/election.hpp"
+
+namespace landfall::launch {
+
+/// Puts questions to agents, each on a connection of its own.
+class Inquiries {
+ public:
+  using Handler = std::function<void(const std::optional<Answer>&)>;
+
+  /// The arguments must outlive this object.
+  Inquiries(bootstrap::RpcLoop& rpc, const Poller& poller) : rpc_(rpc), poller_(poller) {}
+
+  void ask(const std::string& host, std::uint16_t port, const Question& question, Handler handler);
+  /// Runs the handlers of those that have ended.
+  void work();
+  [[nodiscard]] bool awaits_a_name() const;
+  [[nodiscard]] bool is_idle() const { return open_.empty(); }
+
+ private:
+  struct Inquiry {
+    std::string host;
+    std::uint16_t port = 0;
+    std::string question;
+    Handler handler;
+    Clock::duration time_to_connect{};
+    bool is_dialled = false;
+    bool has_failed = false;
+    std::optional<Carrier> carrier{};
+    Clock::time_point began_at = Clock::now();
+  };
+
+  void dial(const std::shared_ptr<Inquiry>& inquiry);
+  bool has_ended(const std::shared_ptr<Inquiry>& inquiry);
+
+  bootstrap::RpcLoop& rpc_;
+  const Poller& poller_;
+  bootstrap::Resolver resolver_;
+  std::list<std::shared_ptr<Inquiry>> open_;
+};
+
+inline constexpr std::size_t hosts_in_an_attempt = 32;
+/// Asks the agents on some of those `hosts` for the job's supervisor, within a second or so. Each
+/// `attempt` asks others. An orphan's answer counts only if there is no other.
+std::optional<Answer> find_office(const wire::Secret& key, const std::vector<std::string>& hosts,
+                                  std::uint16_t port, unsigned attempt = 0);
+
+/// A job's orphans, or its supervisor's agent, call the first host within this time.
+inline constexpr auto time_to_be_called = Election::time_to_be_orphaned + 2 * pulse_period;
+/// Whether they do. A job that has grown onto hosts which the file lacks can be found in no other
+/// way, once the listed ones are lost.
+bool is_called_by_a_job(const wire::Secret& key, std::uint16_t port);
+
+/// What an agent of a lasting job does beyond its ranks: it keeps a copy of the ledger, takes part
+/// in elections, and is the parent of the supervisor while it has won one.
+class Succession {
+ public:
+  /// The references must outlive this object. `registry` is as in `ProcessSpec`.
+  Succession(const AgentSetup& setup, std::uint64_t life, bootstrap::RpcLoop& rpc,
+             const Poller& poller, int registry);
+
+  /// Starts the job's first supervisor, whose ledger has these pages.
+  void found(const Pages& pages);
+  /// `has_run_for` is the time since the last call, without any pause of this process.
+  void work(Clock::duration has_run_for);
+  /// Returns the answer for the supervisor.
+  Message take_record(const Message& message);
+
+  void learn_of(const Office& office) { election_.learn_of(office, now_); }
+  void note_led() { election_.note_led(now_); }
+  void note_gone() { election_.note_gone(now_); }
+  void resign() { election_.resign(); }
+
+  [[nodiscard]] std::uint64_t term() const { return election_.term(); }
+  [[nodiscard]] const Office& office() const { return election_.office(); }
+  [[nodiscard]] const Ledger& ledger() const { return ledger_; }
+  /// For how long `work` may wait, unless something comes in.
+  [[nodiscard]] Clock::duration time_to_sleep() const;
+  [[nodiscard]] std::uint16_t port() const;
+  /// Null unless this agent is the parent of one.
+  [[nodiscard]] Process* supervisor() { return supervisor_ ? &*supervisor_ : nullptr; }
+  /// Of the last such supervisor that has ended by itself.
+  [[nodiscard]] const std::optional<Exit>& supervisors_exit() const { return exit_; }
+
+ private:
+  void start_supervisor(std::uint64_t term);
+  void look_after_supervisor();
+  void keep_the_job_folder();
+  void call_the_first_host();
+  void make(const std::vector<Election::Call>& calls);
+
+  const AgentSetup& setup_;
+  const Poller& poller_;
+  int registry_;
+  Clock::time_point now_ = Clock::now();
+  Ledger ledger_;
+  Election election_;
+  Inquiries inquiries_;
+  os::Descriptor listener_;
+  std::list<std::pair<Carrier, Clock::time_point>> callers_;
+
+  /// It is this agent's, so that it stays for the user when a supervisor steps down.
+  std::unique_ptr<Guardian> job_folder_;
+  std::future<std::unique_ptr<Guardian>> next_job_folder_;
+  Clock::time_point next_look_at_folder_{};
+  Clock::time_point next_call_of_the_first_host_{};
+  std::optional<Process> supervisor_;
+  std::uint64_t supervisors_term_ = 0;
+  std::optional<Carrier> to_supervisor_;
+  std::optional<Exit> exit_;
+};
+
+}  // namespace landfall::launch
