@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "bootstrap/directory/directory.hpp"
 #include "bootstrap/directory/host_mark.hpp"
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/failure.hpp"
@@ -198,6 +199,11 @@ void exit_unneeded() {
 /// go on to the next stage beside that of the rank's holder.
 void await_turn(const Options& options) {
   const std::uint64_t stage = bootstrap::hash_of_stage(options.stage.value_or(""));
+  // This refuses a slot that has no port, before the rank's holder has left for it.
+  const auto directory = options.hosts_file.empty()
+                             ? nullptr
+                             : bootstrap::open_directory(options, bootstrap::Role::member);
+  const Clock::time_point deadline = Clock::now() + options.join_timeout;
   History log;
   std::optional<KeeperLine> keeper;
   ListedRelays relays(options);
@@ -211,6 +217,12 @@ void await_turn(const Options& options) {
       if (!entries.empty()) continue;  // There may be more.
       refuse_if_aborted(log);
       const Job* const job = log.job_of(stage);
+      // The rank's present process may be about to found that stage.
+      if (job == nullptr && directory && !directory->lists_this_successor() &&
+          Clock::now() < deadline) {
+        std::this_thread::sleep_for(look_period);
+        continue;
+      }
       if (job == nullptr || job != &log.jobs().back() || options.rank >= job->size()) return;
       bootstrap::require_program_of_job(options, job->program());
       if (job->is_open(options.rank)) return;

@@ -16,7 +16,8 @@ struct VacancyFilled : std::exception {};
 /// If the job ends first, the process exits with 0. Throws `Exception`.
 Rank await_vacancy(const Options& options);
 /// For a restart that a launcher has begun ahead of the job's plan. It tells the log that it is up,
-/// and waits until its rank is open. In any stage but the newest, it returns at once.
+/// and waits until its rank is open. In an earlier stage it returns at once, and in one that has
+/// yet to begin once it has become its rank's process.
 void await_turn(const Options& options);
 /// For a spare that has joined as `options.rank`.
 void note_taken_by_spare(const Options& options);

@@ -10,7 +10,7 @@
 namespace landfall {
 
 void PrintTo(const HostSlot& slot, std::ostream* out) {
-  *out << slot.host << ' ' << slot.port << ' ' << slot.login;
+  *out << slot.host << ' ' << slot.port << ' ' << slot.login << ' ' << slot.rack;
 }
 
 namespace test {
@@ -27,9 +27,43 @@ std::string as_utf16(std::string_view ascii) {
 }
 
 TEST(ParseHosts, ReadsRacks) {
-  const Slots expected{{.host = "n1", .rack = "A"}, {.host = "n2", .rack = "A"}, {.host = "n3"}};
-  for (const char* text : {"n[1-2] rack=A # upstairs\nn3", "Host,Rack\nn1,A\nn2,\"A\"\nn3,"})
+  const Slots expected{
+      {.host = "n1", .rack = "A"}, {.host = "n2", .rack = "A"}, {.host = "n3", .rack = "b"}};
+  for (const char* text :
+       {"n[1-2] rack=A # upstairs\nn3 rack=b", "n1 rack=A\nn2 rack=\"A\"\nn3 rack='b'",
+        "Host,Rack\nn1,A\nn2,\"A\"\nn3,b", "host,rack\nn1,A\nn2,A # on loan, 2 days\nn3,b",
+        "host,rack # cabinet\nn[1-2],A\nn3,b", "Rack #,host\nA,n[1-2]\nb,n3",
+        "host rack\nn[1-2] A\nn3 b", "```csv\nhost,rack\nn[1-2],A\nn3,b\n```\n",
+        "```\nn[1-2] rack=A\nn3 rack=b\n```"})
     EXPECT_EQ(parse_hosts(text, "hosts"), expected) << text;
+  EXPECT_EQ(parse_hosts("host,rack\nn1,Rack #3\nn2,Rack # 4", "hosts"),
+            (Slots{{.host = "n1", .rack = "Rack #3"}, {.host = "n2", .rack = "Rack # 4"}}));
+}
+
+TEST(ParseHosts, RefusesRacksThatMayMeanTwoThings) {
+  const std::vector<std::pair<std::string, std::string>> mistakes{
+      {"host,rack\nn1,a\nn2,", "n2 has no rack, but n1 has"},
+      {"host,rack\nn1,\nn2,a", "n1 has no rack, but n2 has"},
+      {"n2 rack=a\nn3 rack=a\nn1", "n1 has no rack"},
+      {"n1 rack=a\nn2 rack=a\nn1", "n1 has no rack"},
+      {"host,rack\nn1,a\nn2,\"\"\"\"", "n2 has no rack"},
+      {"host,rack\nn1,a\nn1,b", "n1 is in two racks"},
+      {"host,rack\nn1,Row-A\nn2,row-a", "one rack or two"},
+      {"host,rack\nn1,Row  A\nn2,Row A", "one rack or two"},
+      {"host,rack\nn1,07\nn2,7.0", "one rack or two"},
+      {"host,rack\nn1,b\nn2,b #on loan", "one rack or two"},
+      {"host,rack\nn1,b #on loan\nn2,b", "one rack or two"},
+      {"host,rack\nn1,a\nn2,#N/A", "not a rack's name"},
+      {"host,rack\nn1,a\nn2,-", "not a rack's name"},
+      {"host,slots,rack\nn1,1,\nn2,1 # old,a", "more cells follow"},
+      {"host,rack,slots\nn1,a,1\nn2,a # old,1", "more cells follow"},
+      {"\n\nn1 rack=r#1", "part of the rack's name"},
+      {"\n\nn1 rack=\"Row #1\"", "part of the rack's name"}};
+  for (const auto& [text, cause] : mistakes) {
+    EXPECT_THAT([&text = text] { parse_hosts(text, "hosts"); },
+                FailsSaying("hosts, line 3: ", cause))
+        << text;
+  }
 }
 
 TEST(ParseHosts, ReadsTheSameHoweverTheFileWasSaved) {
@@ -59,7 +93,7 @@ TEST(ParseHosts, ANoteAddsAndHidesNothing) {
            "host,note,slots\nn1,19\" rack,2\nn2,23\" rack,1",
            "host,note,slots\nn1,[old,2\nn2,new],1",
            "host,note,slots\nn1,Rack #3,2\n#n9,gone,4\nn2,#4,1",
-           "host,Rack #,slots\nn1,3,2\nn2,host,1",
+           "host,Desk #,slots\nn1,3,2\nn2,host,1",
            "note,host,slots\n\"#1\",n1,2\n# Spares, slow ones\n,n2,1",
            "hostname,type\nn1,host\nn1,vm\nn2,vm",
            "n1\tslots=2\t# gpu, host\nn2\tslots=1\t# gpu, spare",
@@ -89,7 +123,7 @@ TEST(ParseHosts, ReadsWideTextWithoutAMarkAndLinesThatWereAddedInIt) {
 TEST(ParseHosts, AnIgnoredColumnMayHaveAnyNameOrNone) {
   for (const char* text :
        {"#,host,slots\n1,n1,2\n2,n2,1", "\"#\",\"host\",\"slots\"\n1,n1,2\n2,n2,1",
-        "Rack #,host,slots\n3,n1,2\n3,n2,1", "id,# GPUs,host,slots\n1,4,n1,2\n2,4,n2,1",
+        "Desk #,host,slots\n3,n1,2\n3,n2,1", "id,# GPUs,host,slots\n1,4,n1,2\n2,4,n2,1",
         "host\t#\nn1\t1\nn1\t2\nn2\t3", "\tHost\nRack #3\tn1\nold\tn1\n\tn2",
         "\"Rack #3\"\nhost\nn1\nn1\nn2", "host,\"slots\n\"\nn1,2\n###\n#N7,4\nn2,1",
         "NodeList\tHostname\nn[1-2]\tn1\nn[1-2]\tn1\nn[1-2]\tn2"}) {

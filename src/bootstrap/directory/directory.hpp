@@ -38,6 +38,9 @@ class Directory {
   [[nodiscard]] virtual std::optional<Assignment> assignment(Rank /*rank*/) const { return {}; }
   /// Empty unless a hosts file names one.
   [[nodiscard]] virtual std::string rack_of(Rank /*rank*/) const { return {}; }
+  /// For a process that a launcher has started beside its rank's present one: whether the others
+  /// now look for the rank where this process is.
+  virtual bool lists_this_successor() { return true; }
   virtual void publish(Rank /*rank*/, const Endpoints& /*endpoints*/) {}
   /// Does not wait for a name server.
   virtual Listing look_up(Rank rank) = 0;

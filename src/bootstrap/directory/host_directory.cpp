@@ -1,12 +1,15 @@
-#include <algorithm>
-#include <map>
+#include <absl/strings/ascii.h>
+#include <unistd.h>
 
+#include <algorithm>
+
+#include "bootstrap/directory/berths.hpp"
 #include "bootstrap/directory/directory.hpp"
 #include "bootstrap/directory/host_mark.hpp"
 #include "bootstrap/directory/resolver.hpp"
 #include "bootstrap/environment.hpp"
 #include "bootstrap/failure.hpp"
-#include "bootstrap/moves.hpp"
+#include "bootstrap/rpc/interfaces.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
 #include "landfall/hosts.hpp"
@@ -17,29 +20,29 @@ namespace {
 // Below the kernel's ephemeral range, where an outgoing connection could take a rank's port.
 constexpr NumberRange default_ports{24'600, 32'767};
 
-/// Ranks without a port of their own take their host's free ports in turn.
-void assign_ports(std::vector<HostSlot>& slots, NumberRange ports) {
-  std::map<std::string, std::uint32_t> next_port;
-  std::map<std::string, std::vector<std::uint16_t>> listed;
-  for (const HostSlot& slot : slots) {
-    if (slot.port != 0) listed[slot.host].push_back(slot.port);
-  }
-  for (HostSlot& slot : slots) {
-    if (slot.port != 0 || slot.host == vacant_host) continue;
-    std::uint32_t& port = next_port.emplace(slot.host, ports.first).first->second;
-    while (std::ranges::count(listed[slot.host], port) > 0) ++port;
-    if (port > ports.last) {
-      refuse("the ports {} to {} are too few for the ranks on {}: widen LANDFALL_PORTS",
-             ports.first, ports.last, slot.host);
-    }
-    slot.port = static_cast<std::uint16_t>(port++);
-  }
+/// As far as that shows without a name server.
+bool is_this_host(const std::string& host, const Interfaces& interfaces) {
+  if (const auto address = literal_address(host)) return interfaces.owns(*address);
+  std::array<char, 256> name{};
+  ::gethostname(name.data(), name.size() - 1);
+  const std::string own = absl::AsciiStrToLower(name.data());
+  return host == own || host == own.substr(0, own.find('.')) || host.starts_with(own + '.');
+}
+
+/// A spare or a replacement that the user has started may be on any of the listed hosts.
+void move_to_rack_of_this_host(HostSlot& slot, std::span<const HostSlot> listed) {
+  if (slot.rack.empty()) return;
+  const Interfaces interfaces;
+  const auto is_here = [&](const HostSlot& each) { return is_this_host(each.host, interfaces); };
+  if (is_here(slot)) return;
+  if (const auto here = std::ranges::find_if(listed, is_here); here != listed.end())
+    slot.rack = here->rack;
 }
 
 class HostDirectory final : public Directory {
  public:
   HostDirectory(const Options& options, Role role)
-      : Directory(options), job_id_(options.job_id), moves_(options.hosts_file) {
+      : Directory(options), job_id_(options.job_id), berths_(options.hosts_file) {
     const bool has_file = !options.hosts_file.empty();
     const std::string source = has_file ? options.hosts_file : "the host list";
     slots_ = has_file ? read_hosts_file(source) : parse_hosts(options.host_list, source);
@@ -47,14 +50,23 @@ class HostDirectory final : public Directory {
       refuse("{} has room for {} of the job's {} ranks: add lines, or slots=N to a line", source,
              slots_.size(), options.size);
     }
-    // A rank may move to a spare host, which is listed beyond the job's size.
-    for (const HostSlot& slot : slots_) {
-      if (!slot.rack.empty()) racks_.emplace(slot.host, slot.rack);
-    }
+    if (role == Role::member && options.restarted && options.rank < slots_.size())
+      move_to_rack_of_this_host(slots_[options.rank], slots_);
+    if (role == Role::member) slots_.resize(count_founders(options.size));
     if (role == Role::member || options.size > 1) slots_.resize(options.size, {vacant_host});
     if (options.first_port != 0) ports_ = {options.first_port, options.last_port};
-    assign_ports(slots_, ports_);
-    follow_moves();
+    const std::vector<PortTurn> turns = port_turns(slots_);
+    for (Rank rank = 0; rank < slots_.size(); ++rank) put({rank, slots_[rank], turns[rank]});
+    if (const auto& own = berths_.own(); role == Role::member && own && own->rank == options.rank) {
+      put(*own);
+      own_rank_ = own->rank;
+    }
+    for (const HostSlot& slot : slots_) {
+      if (slot.port != 0 || slot.host == vacant_host) continue;
+      refuse("the ports {} to {} are too few for the ranks on {}: widen LANDFALL_PORTS",
+             ports_.first, ports_.last, slot.host);
+    }
+    follow_berths();
     if (options.secret_file.empty()) {
       refuse("{} needs LANDFALL_SECRET_FILE: a private file with the same text on every host",
              source);
@@ -74,15 +86,18 @@ class HostDirectory final : public Directory {
     return Assignment{literal_address(slots_[rank].host), slots_[rank].port, spare_port(rank)};
   }
 
-  [[nodiscard]] std::string rack_of(Rank rank) const override {
-    const auto found = racks_.find(slots_[rank].host);
-    return found != racks_.end() ? found->second : "";
+  [[nodiscard]] std::string rack_of(Rank rank) const override { return slots_[rank].rack; }
+
+  bool lists_this_successor() override {
+    follow_berths();
+    return !own_rank_ || is_own_berth_listed_;
   }
 
   Listing look_up(Rank rank) override {
-    follow_moves();
+    follow_berths();
     const HostSlot& slot = slots_[rank];
     if (slot.host == vacant_host) return {.problem = "it is vacant"};
+    if (slot.port == 0) return {.problem = "LANDFALL_PORTS has no port left for it"};
     Listing listing = resolver_.look_up(slot.host);
     for (wire::Endpoint& endpoint : listing.endpoints) endpoint.port = slot.port;
     listing.if_displaced = listing.endpoints;
@@ -102,12 +117,17 @@ class HostDirectory final : public Directory {
   [[nodiscard]] wire::Secret key() const override { return key_; }
   [[nodiscard]] std::string identity() const override { return job_id_; }
 
-  /// Each move has a port of its own, on which all ranks agree.
-  void follow_moves() {
-    for (const Move& move : moves_.take_new()) {
-      spares_taken_.push_back(move.to);
-      assign_ports(spares_taken_, ports_);
-      if (move.rank < slots_.size()) slots_[move.rank] = spares_taken_.back();
+  /// Its port stays 0 if the range has none left for it.
+  void put(BerthOfRank berth) {
+    if (berth.slot.port == 0 && berth.slot.host != vacant_host)
+      berth.slot.port = berth.turn.port_in(ports_).value_or(0);
+    if (berth.rank < slots_.size()) slots_[berth.rank] = std::move(berth.slot);
+  }
+
+  void follow_berths() {
+    for (const BerthOfRank& berth : berths_.take_news()) {
+      if (berth.rank != own_rank_) put(berth);
+      if (berth.rank == own_rank_) is_own_berth_listed_ = berth.line() == berths_.own()->line();
     }
   }
 
@@ -119,10 +139,10 @@ class HostDirectory final : public Directory {
 
   NumberRange ports_ = default_ports;
   std::string job_id_;
-  Moves moves_;
+  Berths berths_;
+  std::optional<Rank> own_rank_;  ///< If the launcher has told this process its slot.
+  bool is_own_berth_listed_ = false;
   std::vector<HostSlot> slots_;
-  std::vector<HostSlot> spares_taken_;
-  std::map<std::string, std::string> racks_;  ///< By host.
   wire::Secret key_{};
   Resolver resolver_;
   std::optional<HostMark> mark_;

@@ -107,8 +107,8 @@ Row read_plain_row(const Cells& words) {
       refuse("{} is unexpected: write HOST[:PORT] [slots=N], and start a comment with #",
              quote(word));
     }
-    if (parts.back().empty()) refuse("{} lacks its value", quote(word));
-    cell_of(row, column) = parts.back();
+    cell_of(row, column) = trim(parts.back(), "\"'");
+    if (cell_of(row, column).empty()) refuse("{} lacks its value", quote(word));
   }
   if (cell_of(row, Column::slots).empty())
     cell_of(row, Column::slots) = cell_of(row, Column::max_slots);

@@ -42,7 +42,7 @@ Row read_plain_row(const Cells& words);
 /// A row that names the columns, as in a spreadsheet.
 class Header {
  public:
-  /// "Rack #,host" is a header, but in "n1 # gpu, host" the last word is no column's name.
+  /// "Desk #,host" is a header, but in "n1 # gpu, host" the last word is no column's name.
   enum class Hash : std::uint8_t { starts_comment, is_text };
 
   /// Nothing if the text is not a table.
@@ -74,6 +74,8 @@ class Header {
   bool has_words_ = false;  ///< Spaces part its cells.
   std::uint64_t line_ = 0;
   std::vector<Column> columns_;
+  /// In `columns_` it is `other`: any text names a rack, so it tells nothing about the table.
+  std::optional<std::size_t> rack_column_;
   std::vector<std::string> names_;
 };
 

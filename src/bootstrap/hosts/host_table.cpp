@@ -6,6 +6,7 @@
 
 #include "bootstrap/failure.hpp"
 #include "bootstrap/hosts/host_rows.hpp"
+#include "bootstrap/hosts/racks.hpp"
 #include "bootstrap/text.hpp"
 
 namespace landfall::bootstrap {
@@ -18,6 +19,10 @@ std::string_view value_of(std::string_view cell) {
 bool is_hash_and_capitals(std::string_view cell) {
   return cell.size() > 1 && cell.starts_with('#') &&
          std::ranges::none_of(cell, [](char c) { return c == ' ' || absl::ascii_islower(c); });
+}
+
+[[noreturn]] void refuse_cells_after(std::string_view comment) {
+  refuse("{} may start a comment, but more cells follow: remove it", quote(comment));
 }
 
 bool is_inside_range(std::string_view hosts) {
@@ -42,6 +47,8 @@ std::optional<Header> Header::parse(const CsvReader& csv, Hash hash) {
   Cells names = header.has_words_ ? split_words(csv.row()) : csv.fields();
   if (!header.has_words_) names.resize(csv.width());
   for (const std::string_view name : names) {
+    if (!header.rack_column_ && lower(value_of(name)) == "rack")
+      header.rack_column_ = header.columns_.size();
     header.columns_.push_back(column_named(value_of(name)));
     header.names_.push_back(lower(name));
   }
@@ -55,7 +62,8 @@ std::optional<Header> Header::parse(const CsvReader& csv, Hash hash) {
     return std::nullopt;
   }
   // A sentence that happens to contain "hosts" is a title.
-  if (header.has_words_ && header.known_columns() < header.width()) return std::nullopt;
+  if (header.has_words_ && header.known_columns() + (header.rack_column_ ? 1 : 0) < header.width())
+    return std::nullopt;
   return header;
 }
 
@@ -132,14 +140,18 @@ std::optional<Row> Header::read_row(const CsvReader& csv) const {
     const std::string_view value = value_of(cells[i]);
     if (i >= width() && !value.empty() && !follows_hash) refuse("{} is in no column", quote(value));
     follows_hash = follows_hash || hash != std::string_view::npos;
-    // Any text names a rack, so that column tells nothing about the rest of the table.
-    if (i < width() && names_[i] == "rack" && comment.empty())
-      cell_of(row, Column::rack) = trim(cells[i], " \t\n\"'");
-    // In a column that is ignored, a # is text, as in "Rack #3".
+    if (i == rack_column_) {
+      const std::size_t end = find_comment_on_rack(cells[i]);
+      const std::string_view rack = trim(cells[i].substr(0, end), " \t\n\"'");
+      if (!comment.empty() && !rack.empty()) refuse_cells_after(comment);
+      if (comment.empty() && end != std::string_view::npos) comment = cells[i].substr(end);
+      cell_of(row, Column::rack) = rack;
+    }
+    // In a column that is ignored, a # is text, as in "Desk #3".
     if (i >= width() || columns_[i] == Column::other) continue;
     if (!comment.empty()) {
       if (value.empty() || (columns_[i] != Column::host && !is_number(value))) continue;
-      refuse("{} may start a comment, but more cells follow: remove it", quote(comment));
+      refuse_cells_after(comment);
     }
     if (hash != std::string_view::npos) comment = cells[i].substr(hash);
     if (std::string_view& cell = cell_of(row, columns_[i]); cell.empty()) cell = value;

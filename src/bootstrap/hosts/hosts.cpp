@@ -12,6 +12,7 @@
 #include "bootstrap/hosts/host_rows.hpp"
 #include "bootstrap/hosts/node_list.hpp"
 #include "bootstrap/hosts/number.hpp"
+#include "bootstrap/hosts/racks.hpp"
 #include "bootstrap/text.hpp"
 
 namespace landfall {
@@ -34,6 +35,19 @@ bool has_only_harmless_zeros(std::string_view text) {
   return std::ranges::all_of(text, is_plain);
 }
 
+/// Of text that was pasted from Markdown. The other lines keep their numbers.
+std::string without_fences(std::string_view text) {
+  std::string rest;
+  for (const std::string_view line : split(text, '\n')) {
+    const std::string_view cell = trim(line, " \t,;|");
+    const bool is_fence =
+        cell.starts_with("```") && std::ranges::all_of(trim(cell, "` "), absl::ascii_isalpha);
+    (rest += is_fence ? "" : line) += '\n';
+  }
+  rest.pop_back();
+  return rest;
+}
+
 /// In UTF-8, with \n for line ends.
 std::string plain_text(std::string_view bytes, std::string_view source) {
   std::optional<std::string> text = to_utf8(std::string(bytes));
@@ -46,7 +60,7 @@ std::string plain_text(std::string_view bytes, std::string_view source) {
   }
   // Either could change a column's name, and the column would then be ignored.
   const std::size_t odd = text->find_first_of(std::string_view("\0\x1b", 2));
-  if (odd == std::string::npos) return *text;
+  if (odd == std::string::npos) return without_fences(*text);
   refuse("{}, line {}: {}", source, std::ranges::count(text->substr(0, odd), '\n') + 1,
          (*text)[odd] == 0 ? "there is a zero byte: save the whole file as UTF-8"
                            : "there is a terminal's colour code: write the file without colours");
@@ -164,6 +178,7 @@ class SlotTable {
     const Rank rank = next_rank_++;
     if (rank >= max_ranks) refuse("a job has at most {} ranks", max_ranks);
     if (!slots_.emplace(rank, slot).second) refuse("rank {} is listed twice", rank);
+    racks_.add(slot);
     if (slot.port == 0) return;
     const auto [owner, is_new] = owners_.emplace(std::pair(slot.host, slot.port), rank);
     if (!is_new) refuse("rank {} has port {} of {} already", owner->second, slot.port, slot.host);
@@ -172,6 +187,7 @@ class SlotTable {
   char separator_;
   std::map<Rank, HostSlot> slots_;
   std::map<std::pair<std::string, std::uint16_t>, Rank> owners_;
+  RackCheck racks_;
   Rank next_rank_ = 0;
   std::size_t rows_ = 0;
   std::uint64_t sum_of_ports_ = 0;
@@ -264,6 +280,16 @@ SlotTable read_table(std::string_view text, const Header& header, std::string_vi
   return table;
 }
 
+/// "rack=r#1" and "rack=r#2" would become one. `rack` is a part of `line`.
+void refuse_cut_rack(std::string_view rack, std::string_view line) {
+  if (rack.empty()) return;
+  const std::string_view before(line.begin(), rack.begin());
+  const std::string_view after(rack.end(), line.end());
+  const std::size_t hash = find_comment(after);
+  if (hash == 0 || (before.ends_with('"') && hash < after.find('"')))
+    refuse("a # may be part of the rack's name or start a comment: leave it out of the name");
+}
+
 SlotTable read_lines(std::string_view text, std::string_view source) {
   const Cells lines = split(text, '\n');
   const bool is_one_line =
@@ -272,7 +298,11 @@ SlotTable read_lines(std::string_view text, std::string_view source) {
   for (std::size_t i = 0; i < lines.size(); ++i) {
     const Cells words = split_words(lines[i]);
     if (words.empty() || lower(words.front()) == "sep=") continue;
-    at_line(source, i + 1, [&] { table.add(read_plain_row(join_node_list(words, is_one_line))); });
+    at_line(source, i + 1, [&] {
+      Row row = read_plain_row(join_node_list(words, is_one_line));
+      refuse_cut_rack(cell_of(row, Column::rack), lines[i]);
+      table.add(row);
+    });
   }
   return table;
 }

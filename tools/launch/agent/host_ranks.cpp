@@ -7,9 +7,9 @@
 #include <algorithm>
 #include <csignal>
 
+#include "bootstrap/directory/berths.hpp"
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/environment.hpp"
-#include "bootstrap/moves.hpp"
 #include "bootstrap/notes.hpp"
 #include "bootstrap/work_file.hpp"
 #include "launch/base/printing.hpp"
@@ -40,7 +40,9 @@ void HostRanks::write_files() {
   bootstrap::PrivateFolder folder(guardian_.scratch());
   if (setup_.is_task) return;
   folder.claim();
-  for (const auto& [name, text] : {std::pair<const char*, const std::string*>{"moves", &moves_},
+  std::string berths;
+  for (const auto& [rank, line] : berths_) (berths += line) += '\n';
+  for (const auto& [name, text] : {std::pair<const char*, const std::string*>{"berths", &berths},
                                    {"keeper", &keeper_},
                                    {"secret", &setup_.secret},
                                    {"hosts", &setup_.hosts}}) {
@@ -64,9 +66,12 @@ void HostRanks::obey(const Message& order) {
   if (order.kind == Kind::signal) return signal(static_cast<int>(order.number));
   if (order.kind == Kind::room) note_printed(order);
   if (order.kind == Kind::drainable) is_job_drainable_ = true;
-  if (order.kind == Kind::move) find_out_if_drainable();  // The rank's new host must know now.
-  if (order.kind == Kind::move || order.kind == Kind::keeper) {
-    if (order.kind == Kind::move) moves_ = moves_.substr(0, order.number) + order.text;
+  if (order.kind == Kind::berths) {
+    find_out_if_drainable();  // The rank's new host must know now.
+    auto news = wire::unpack<decltype(berths_)>(order.text).value_or(berths_);
+    for (auto& [rank, line] : news) berths_[rank] = std::move(line);
+  }
+  if (order.kind == Kind::berths || order.kind == Kind::keeper) {
     if (order.kind == Kind::keeper) keeper_ = order.text;
     are_files_old_ = true;
     return mend_files();
@@ -88,8 +93,8 @@ Environment HostRanks::variables_of(Rank rank, const Child& child) const {
   Environment variables = setup_.variables;
   variables["LANDFALL_RANK"] = std::to_string(rank);
   variables[bootstrap::notes_variable] = file_of(rank, "notes");
-  if (child.number > 1 || child.is_successor) variables["LANDFALL_RESTARTED"] = "1";
-  if (child.is_successor) variables[bootstrap::successor_variable] = "1";
+  if (child.number > 1 || child.order.is_successor) variables["LANDFALL_RESTARTED"] = "1";
+  if (child.order.is_successor) variables[bootstrap::successor_variable] = "1";
   if (child.resumes > 0) variables["LANDFALL_STAGE"] = stage_of_resume(child.resumes);
   if (setup_.is_task) return variables;
   variables["LANDFALL_JOB_ID"] = setup_.id_of_ranks();
@@ -99,7 +104,8 @@ Environment HostRanks::variables_of(Rank rank, const Child& child) const {
   if (setup_.is_lasting()) variables["LANDFALL_KEEPER"] = folder / "keeper";
   variables[bootstrap::WorkFile::variable] = file_of(rank, "work");
   variables["LANDFALL_SLOW_AFTER"] = fmt::format("{}ms", setup_.slow_after_ms);
-  variables[bootstrap::moves_variable] = folder / "moves";
+  variables[bootstrap::berths_variable] = folder / "berths";
+  variables[bootstrap::own_berth_variable] = child.order.berth;
   if (variables["LANDFALL_SIZE"] != "1") variables[bootstrap::meeting_variable] = folder / "hosts";
   return variables;
 }
@@ -115,7 +121,7 @@ void HostRanks::start(const Message& order) {
   Child& child = children_[order.rank];
   child.number = order.process;
   child.resumes = order.stream;
-  child.is_successor = !order.text.empty();
+  child.order = wire::unpack<StartOrder>(order.text).value_or(StartOrder{});
   if (refusal_ != 0) return report_end(order.rank, {128 + refusal_, refusal_});
   for (Stream& stream : child.streams) stream.room = static_cast<std::int64_t>(order.number);
   try {

@@ -45,7 +45,7 @@ class HostRanks {
   struct Child {
     std::uint32_t number = 0;
     unsigned resumes = 0;
-    bool is_successor = false;
+    StartOrder order{};
     std::array<Stream, 2> streams{};
     std::optional<Process> process{};
     StopWatch stop_watch{};
@@ -82,7 +82,7 @@ class HostRanks {
   Link& link_;
   const Poller& poller_;
   Guardian guardian_{{}};
-  std::string moves_;
+  std::map<Rank, std::string> berths_;
   std::string keeper_;
   bool are_files_old_ = false;
   bool is_job_drainable_ = false;

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "bootstrap/secret.hpp"
-
 namespace landfall::launch {
 
 std::string address_of(const std::string& host, std::uint16_t port) {
@@ -13,12 +11,7 @@ std::string address_of(const std::string& host, std::uint16_t port) {
 
 std::string as_hosts_file(std::span<const HostSlot> slots) {
   std::string text;
-  for (const HostSlot& slot : slots) {
-    text += address_of(slot.host, slot.port) + " slots=1";
-    // A table may name a rack in any way, and only the difference between two names counts.
-    if (!slot.rack.empty()) text += fmt::format(" rack={:x}", bootstrap::hash_of_stage(slot.rack));
-    text += '\n';
-  }
+  for (const HostSlot& slot : slots) text += address_of(slot.host, slot.port) + " slots=1\n";
   return text;
 }
 

@@ -10,7 +10,7 @@ namespace landfall::launch {
 /// Such as "node1:24598".
 std::string address_of(const std::string& host, std::uint16_t port);
 
-/// Only for ranks and commands, since it lacks what ssh needs.
+/// Only for finding ranks, since it lacks the racks and what ssh needs.
 std::string as_hosts_file(std::span<const HostSlot> slots);
 
 }  // namespace landfall::launch

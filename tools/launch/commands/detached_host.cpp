@@ -12,6 +12,7 @@
 #include "bootstrap/text.hpp"
 #include "launch/commands/detached.hpp"
 #include "launch/commands/job_finder.hpp"
+#include "launch/commands/remote_job.hpp"
 #include "launch/link/remote_start.hpp"
 #include "launch/output/output_folder.hpp"
 #include "launch/process/system.hpp"
@@ -49,6 +50,8 @@ void launch_in_background(const AgentSetup& setup) {
   files.write(record_file, setup.record);
   files.write("hosts", setup.hosts);
   Environment variables = setup.variables;
+  std::string& sent = variables[sent_variable] = "";
+  for (const auto& [name, value] : setup.variables) sent += name + ' ';
   if (!setup.secret.empty()) {
     files.write("secret", setup.secret);
     variables["LANDFALL_SECRET_FILE"] = folder / "secret";

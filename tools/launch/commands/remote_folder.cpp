@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "bootstrap/background.hpp"
+#include "bootstrap/directory/berths.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -120,9 +121,12 @@ void RemoteFolder::follow(const membership::Roster& roster, std::span<const Host
   if (roster.size() != listed_.size()) return;
   for (const wire::Member& member : roster) {
     const HostSlot place{slots[member.rank].host, member.endpoint.port};
-    if (member.is_vacancy() || listed_[member.rank] == place) continue;
+    if (member.is_vacancy() || place.host == bootstrap::vacant_host ||
+        listed_[member.rank] == place)
+      continue;
     // A replacement may have the port of a rank that has gone, and no list may have one twice.
-    if (member.generation > 0) std::ranges::replace(listed_, place, HostSlot{place.host});
+    if (member.generation > 0)
+      std::ranges::replace(listed_, place, HostSlot{bootstrap::vacant_host});
     listed_[member.rank] = place;
   }
   mender_->keep(hosts_name, as_hosts_file(listed_));

@@ -93,9 +93,18 @@ bootstrap::Endpoints addresses_of(const std::string& host) {
   return listing.endpoints;
 }
 
+/// A detached launcher runs in the first host's login, whose own variables are not for the others.
+void drop_those_of_the_login(Environment& variables, const Environment& given) {
+  const std::string sent = variable(sent_variable);
+  const std::vector<std::string_view> names = bootstrap::split(sent, ' ');
+  std::erase_if(variables, [&](const auto& each) {
+    return std::ranges::count(names, each.first) == 0 && !given.contains(each.first);
+  });
+}
+
 /// What follows from the hosts file and the options, and so is the same on every host.
 struct Layout {
-  Layout(const RemoteJobSpec& spec, bool shares_agents)
+  Layout(const RemoteJobSpec& spec, bool shares_agents, bool is_detached = false)
       : recovery(spec.recovery), shares_agents(shares_agents) {
     // Only once, since it may be a pipe.
     setup.hosts = bootstrap::read_file(spec.hosts_file, "hosts file");
@@ -112,7 +121,7 @@ struct Layout {
     check_loopback(slots, spec.hosts_file);
 
     std::map<std::string, Place> places;
-    const auto berth_for = [&](const HostSlot& slot) {
+    const auto place_for = [&](const HostSlot& slot) {
       const std::string& login = slot.login.empty() ? slot.host : slot.login;
       const auto [place, is_new] = places.try_emplace(login);
       if (is_new || !shares_agents) {
@@ -120,10 +129,10 @@ struct Layout {
         hosts.push_back(slot.host);
         setup.logins.push_back(login);
       }
-      return Berth{slot, place->second};
+      return place->second;
     };
-    std::ranges::transform(slots, std::back_inserter(berths), berth_for);
-    std::ranges::transform(spare_slots, std::back_inserter(spares), berth_for);
+    berths = berths_for(slots, place_for);
+    spares = berths_for(spare_slots, place_for);
 
     setup.command = spec.command;
     setup.folder = std::filesystem::current_path();
@@ -133,6 +142,7 @@ struct Layout {
     if (recovery.is_on()) setup.slow_after_ms = bootstrap::slow_after_from_environment().count();
     if (spec.keeper_port != 0) setup.port = spec.keeper_port + 1;
     setup.variables = options_for_ranks(spec.environment);
+    if (is_detached) drop_those_of_the_login(setup.variables, spec.environment);
     setup.variables["LANDFALL_SIZE"] = std::to_string(std::max(size, recovery.max_ranks));
     if (recovery.max_ranks > size)
       setup.variables[bootstrap::founders_variable] = std::to_string(size);
@@ -237,7 +247,8 @@ void enlist(AgentSetup& setup, const std::string& host, const std::string& sourc
   };
   setup.place = ask_pool({.kind = PoolRequest::Kind::enlist,
                           .hosts = host,
-                          .within_ms = static_cast<std::uint64_t>(within / 1ms)},
+                          .within_ms = static_cast<std::uint64_t>(within / 1ms),
+                          .knows_its_rack = !variable("LANDFALL_RACK").empty()},
                          call)
                     .place;
   setup.names.resize(std::max<std::size_t>(setup.names.size(), setup.place + 1),
@@ -253,9 +264,10 @@ void enlist(AgentSetup& setup, const std::string& host, const std::string& sourc
 Environment options_for_ranks(Environment environment) {
   environment.merge(current_environment());
   std::erase_if(environment, [](const auto& each) { return !each.first.starts_with("LANDFALL_"); });
+  environment.erase("LANDFALL_RACK");  // It tells of this host alone.
   // The agent sets most of these. An inherited one would lead into another job.
-  for (const char* ours : {"PID", "NOTES", "MOVES", "RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST",
-                           "SECRET_FILE", "RANKS_MEET_AT", "FOUNDERS", "SUCCESSOR"}) {
+  for (const char* ours : {"PID", "NOTES", "BERTH", "BERTHS", "RANK", "SIZE", "JOB_DIR", "HOSTS",
+                           "HOST_LIST", "SECRET_FILE", "RANKS_MEET_AT", "FOUNDERS", "SUCCESSOR"}) {
     const auto found = environment.find(std::string("LANDFALL_") + ours);
     if (found != environment.end()) found->second.clear();
   }
@@ -278,7 +290,7 @@ Command default_remote_start() {
 }
 
 int run_remote_job(const RemoteJobSpec& spec, const Reach& reach) {
-  Layout layout(spec, reach.shares_agents);
+  Layout layout(spec, reach.shares_agents, !reach.detached_in.empty());
   layout.setup.remote_start = reach.remote_start;
   layout.setup.program = this_program();
   const bool is_large = reach.shares_agents && layout.hosts.size() > most_agents_without_a_tree;

@@ -36,6 +36,8 @@ struct Reach {
 
 /// `environment`, and each LANDFALL_* variable of this process that is an option.
 Environment options_for_ranks(Environment environment);
+/// For a detached launcher: the names of those that the user's command has sent it.
+inline constexpr const char* sent_variable = "LANDFALL_SENT";
 
 /// ssh, told to ask for no password and to notice a host that has died.
 Command default_remote_start();

@@ -102,7 +102,7 @@ struct Hello {
 };
 
 /// An agent of another release would misread the messages.
-inline constexpr const char* link_format = "2";
+inline constexpr const char* link_format = "3";
 /// In place of that, it makes an agent's child the supervisor.
 inline constexpr const char* link_of_supervisor = "supervisor";
 

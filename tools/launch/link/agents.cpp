@@ -151,8 +151,8 @@ void Agents::try_from_here(Place place) try {
 void Agents::send(Place place, const Message& message) {
   Seat& seat = seats_[place];
   if (!seat.has_link) return;
-  constexpr std::array orders{Kind::start, Kind::kill,        Kind::signal,
-                              Kind::move,  Kind::start_agent, Kind::release};
+  constexpr std::array orders{Kind::start,  Kind::kill,        Kind::signal,
+                              Kind::berths, Kind::start_agent, Kind::release};
   const bool is_held = plan_.term > 0 && std::ranges::count(orders, message.kind) > 0;
   is_held ? seat.held.push_back(message) : seat.link.send(message);
 }

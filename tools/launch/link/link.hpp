@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "landfall/types.hpp"
@@ -32,10 +33,10 @@ struct Message {
 
     // To an agent.
     start,        ///< `process` counts from 1, `stream` the resumes. `number` is its window.
-                  ///< Any text makes it a successor, which waits for its turn.
+                  ///< The text is a `StartOrder`.
     kill,         ///< That process.
     signal,       ///< `number` goes to all of the agent's ranks.
-    move,         ///< The text is for `bootstrap::Moves`, and follows `number` bytes.
+    berths,       ///< The text has new lines for `bootstrap::Berths`, by rank.
     keeper,       ///< The text is its address.
     room,         ///< So many bytes of that stream have been printed. 0: its end has.
     receipt,      ///< `number` says whether all of the rank's output has been written.
@@ -73,6 +74,13 @@ struct Message {
   // `Link` sets these.
   std::uint64_t sent = 0;
   std::uint64_t received = 0;
+};
+
+struct StartOrder {
+  std::string berth{};        ///< A line for `bootstrap::Berths`.
+  bool is_successor = false;  ///< Then the process waits for its turn.
+
+  static auto fields(auto& m) { return std::tie(m.berth, m.is_successor); }
 };
 
 /// Wakes a loop when one of its descriptors has changed. The loop must then use that until it would

@@ -23,8 +23,11 @@ struct PoolRequest {
   Kind kind = Kind::drain;
   std::string hosts{};  ///< As a hosts file has them.
   std::uint64_t within_ms = 0;
+  bool knows_its_rack = false;  ///< An agent that enlists has LANDFALL_RACK.
 
-  static auto fields(auto& m) { return std::tie(m.id, m.kind, m.hosts, m.within_ms); }
+  static auto fields(auto& m) {
+    return std::tie(m.id, m.kind, m.hosts, m.within_ms, m.knows_its_rack);
+  }
 };
 
 struct PoolAnswer {

@@ -154,6 +154,7 @@ void Pool::add(const PoolRequest& request, const std::vector<HostSlot>& slots, c
   for (const std::string& host : hosts) {
     if (ranks_.is_draining(host)) refuse("{} is being drained", host);
   }
+  if (!request.knows_its_rack) ranks_.take_racks(slots);
   Spares& spares = ranks_.spares();
   std::size_t count = scene.roll.live.size() + count_comers();
   const std::size_t lacking = state_.wanted - std::min<std::size_t>(state_.wanted, count);

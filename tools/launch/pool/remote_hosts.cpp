@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "bootstrap/hosts/racks.hpp"
 #include "launch/base/hosts_text.hpp"
 #include "launch/pool/remote_ranks.hpp"
 
@@ -11,18 +12,19 @@ namespace landfall::launch {
 
 using Kind = Message::Kind;
 
+void RemoteRanks::for_each_berth(absl::FunctionRef<void(const Berth&)> visit) const {
+  for (const State& rank : ranks_) {
+    if (rank.has_berth) visit(rank.berth);
+  }
+  for (const auto& [rank, successor] : successors_) visit(successor.berth);
+  spares_.for_each(visit);
+}
+
 void RemoteRanks::name_hosts() {
-  const auto name = [this](const Berth& berth) {
+  for_each_berth([this](const Berth& berth) {
     hosts_[berth.place].name = berth.slot.host;
     places_[berth.slot.host].insert(berth.place);
-  };
-  for (const State& rank : ranks_) {
-    if (rank.has_berth) name(rank.berth);
-  }
-  for (const auto& [rank, successor] : successors_) name(successor.berth);
-  std::ranges::for_each(spares_.ready(), name);
-  for (const auto& [host, absence] : spares_.absences())
-    std::ranges::for_each(absence.berths, name);
+  });
 }
 
 std::vector<Place> RemoteRanks::places_of(const std::string& host) const {
@@ -91,17 +93,47 @@ bool RemoteRanks::is_fit(const Berth& spare) {
 void RemoteRanks::add_host(const std::string& host, const std::vector<HostSlot>& slots) {
   const std::scoped_lock lock(agents_.mutex());
   const bool starts_agents = agents_.starts_agent_in(0);
+  std::vector<HostSlot> own = slots;
+  std::erase_if(own, [&](const HostSlot& slot) { return slot.host != host; });
   std::optional<Place> place;
-  for (const HostSlot& slot : slots) {
-    if (slot.host != host) continue;
+  const auto place_for = [&](const HostSlot& slot) {
     if (!place || !agents_.shares_agents()) {
       const std::string& login = slot.login.empty() ? host : slot.login;
       place = agents_.add_place(host, starts_agents ? std::optional(login) : std::nullopt);
     }
-    spares_.set_aside(Berth{slot, *place});
-  }
+    return *place;
+  };
+  for (const Berth& berth : berths_for(own, place_for)) spares_.set_aside(berth);
   hosts_.resize(agents_.places());
   name_hosts();
+}
+
+void RemoteRanks::take_racks(const std::vector<HostSlot>& slots) {
+  std::map<std::string, std::string> named;
+  for (const HostSlot& slot : slots) {
+    if (!slot.rack.empty()) named[slot.host] = slot.rack;
+  }
+  std::set<const Berth*> renamed;
+  for (auto& [host, absence] : spares_.absences()) {
+    for (const Berth& berth : absence.berths) {
+      if (named.contains(host)) renamed.insert(&berth);
+    }
+  }
+  // An agent with LANDFALL_RACK may have enlisted without a rack, among hosts that have one.
+  bool has_racks = false;
+  for_each_berth([&](const Berth& berth) { has_racks |= !berth.slot.rack.empty(); });
+  bootstrap::RackCheck check;
+  for_each_berth([&](const Berth& berth) {
+    if (!renamed.contains(&berth) && has_racks != berth.slot.rack.empty()) check.add(berth.slot);
+  });
+  for (const HostSlot& slot : slots) {
+    if (!slot.rack.empty() || !places_.contains(slot.host)) check.add(slot);
+  }
+  for (auto& [host, absence] : spares_.absences()) {
+    for (Berth& berth : absence.berths) {
+      if (renamed.contains(&berth)) berth.slot.rack = named.at(host);
+    }
+  }
 }
 
 void RemoteRanks::summon(Place place) {
@@ -178,6 +210,7 @@ void RemoteRanks::vacate(Rank rank) {
   if (!ranks_[rank].has_berth) return;
   const std::scoped_lock lock(agents_.mutex());
   free_berth(ranks_[rank], /*is_host_lost=*/false);
+  relist(rank);
 }
 
 std::map<Rank, wire::Work> RemoteRanks::take_work() {
@@ -185,10 +218,12 @@ std::map<Rank, wire::Work> RemoteRanks::take_work() {
   return std::exchange(work_, {});
 }
 
-void RemoteRanks::tell_of_move(Rank rank, const Berth& berth) {
-  const std::string line = fmt::format("{} {}", rank, as_hosts_file({&berth.slot, 1}));
-  agents_.send_to_all({.kind = Kind::move, .number = moves_.size(), .text = line});
-  moves_ += line;
+void RemoteRanks::relist(Rank rank) {
+  const State& state = ranks_[rank];
+  relisted_[rank] =
+      (state.has_berth ? state.berth : Berth{{bootstrap::vacant_host}}).line_for(rank);
+  const std::map<Rank, std::string> news{{rank, relisted_[rank]}};
+  agents_.send_to_all({.kind = Kind::berths, .text = wire::pack(news)});
 }
 
 std::optional<std::string> RemoteRanks::move(Rank rank, bool is_host_lost) {
@@ -203,7 +238,7 @@ std::optional<std::string> RemoteRanks::move(Rank rank, bool is_host_lost) {
   free_berth(state, is_host_lost);
   state.berth = *spare;
   state.has_berth = true;
-  tell_of_move(rank, *spare);
+  relist(rank);
   return spare->slot.host;
 }
 
@@ -218,7 +253,6 @@ bool RemoteRanks::start_successor(Rank rank) {
                .is_successor = true};
   Host& host = hosts_[spare->place];
   if (host.running.empty()) host.label = fmt::format("[{}] ", rank);
-  tell_of_move(rank, *spare);
   try {
     agents_.summon(spare->place, /*may_reboot=*/false);
     send_start(rank, successor);
@@ -253,7 +287,6 @@ void RemoteRanks::drop_successor(Rank rank) {
   const State successor = std::move(successors_.extract(rank).mapped());
   agents_.send(successor.berth.place, {Kind::kill, rank, successor.process});
   spares_.put(successor.berth);
-  if (ranks_[rank].has_berth) tell_of_move(rank, ranks_[rank].berth);
 }
 
 void RemoteRanks::adopt_successor(Rank rank) {
@@ -265,6 +298,7 @@ void RemoteRanks::adopt_successor(Rank rank) {
   work_.erase(rank);  // It would count against the new host.
   state = std::move(successors_.extract(rank).mapped());
   state.last_process = last_process;
+  relist(rank);
   if (!state.ending) hosts_[state.berth.place].running.insert(rank);
 }
 

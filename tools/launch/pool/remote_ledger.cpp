@@ -28,7 +28,9 @@ void RemoteRanks::recall(const Notebook& kept) {
   kept.get("resumes", resumes_);
   kept.get("unprintable", unprintable_);
   std::erase(unprintable_, agents_.setup().place);
-  for (std::string line; kept.get(page_of("moves after", moves_.size()), line);) moves_ += line;
+  for (Rank rank = 0; rank < size(); ++rank) {
+    if (std::string line; kept.get(page_of("berth", rank), line)) relisted_[rank] = line;
+  }
   agents_.recall_places(kept);
   hosts_.resize(agents_.places());
   agents_.recall(kept);
@@ -53,11 +55,7 @@ std::vector<Council::Stake> RemoteRanks::remember(Notebook& notebook) const {
   notebook.put("resumes", resumes_);
   notebook.put("unprintable", unprintable_);
   output_.remember(notebook);
-  // A page is sent whole whenever it changes.
-  for (std::size_t at = 0, end = 0; at < moves_.size(); at = end) {
-    end = moves_.find('\n', at) + 1;
-    notebook.put(page_of("moves after", at), moves_.substr(at, end - at));
-  }
+  for (const auto& [rank, line] : relisted_) notebook.put(page_of("berth", rank), line);
   std::vector<Council::Stake> stakes(hosts_.size());
   for (Place place = 0; place < hosts_.size(); ++place)
     stakes[place].is_going = hosts_[place].is_leaving;

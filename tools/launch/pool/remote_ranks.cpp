@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <csignal>
 
-#include "bootstrap/moves.hpp"
-
 namespace landfall::launch {
 namespace {
 
@@ -40,7 +38,8 @@ RemoteRanks::RemoteRanks(Agents::Plan plan, const std::vector<Berth>& berths,
 void RemoteRanks::begin_link(Place place) {
   Host& host = hosts_[place];
   host.has_notice = host.is_released = host.is_leaving = host.has_resigned = false;
-  if (!moves_.empty()) agents_.send(place, {.kind = Kind::move, .text = moves_});
+  if (!relisted_.empty())
+    agents_.send(place, {.kind = Kind::berths, .text = wire::pack(relisted_)});
   if (!keeper_.empty()) agents_.send(place, {.kind = Kind::keeper, .text = keeper_});
   if (is_drainable_) agents_.send(place, {Kind::drainable});
 }
@@ -66,7 +65,8 @@ int RemoteRanks::conclude(int status) {
 std::vector<HostSlot> RemoteRanks::slots() const {
   std::vector<HostSlot> slots;
   slots.reserve(size());
-  for (const State& rank : ranks_) slots.push_back(rank.berth.slot);
+  for (const State& rank : ranks_)
+    slots.push_back(rank.has_berth ? rank.berth.slot : HostSlot{bootstrap::vacant_host});
   return slots;
 }
 
@@ -95,8 +95,9 @@ void RemoteRanks::send_start(Rank rank, bool may_reboot) {
 }
 
 void RemoteRanks::send_start(Rank rank, const State& state) {
-  agents_.send(state.berth.place, {Kind::start, rank, state.process, state.resumes,
-                                   window_for(size()), state.is_successor ? "successor" : ""});
+  agents_.send(state.berth.place,
+               {Kind::start, rank, state.process, state.resumes, window_for(size()),
+                wire::pack(StartOrder{state.berth.line_for(rank), state.is_successor})});
 }
 
 std::optional<Ending> RemoteRanks::ending_of(Rank rank) {

@@ -81,6 +81,8 @@ class RemoteRanks final : public Ranks {
   void stay_in_office(bool stays) { stays_in_office_ = stays; }
   /// With those of `slots` that are on it. It is away until it has an agent.
   void add_host(const std::string& host, const std::vector<HostSlot>& slots);
+  /// Throws unless the racks go with the job's. A host that is away may return in another rack.
+  void take_racks(const std::vector<HostSlot>& slots);
   /// Starts an agent there, if that is this process's task.
   void summon(Place place);
   /// Why the host's last agent was lost or did not come, if so.
@@ -148,11 +150,13 @@ class RemoteRanks final : public Ranks {
   void send_start(Rank rank, bool may_reboot);
   void send_start(Rank rank, const State& state);
   void take_text(Place place, std::size_t stream, std::string_view line);
+  void for_each_berth(absl::FunctionRef<void(const Berth&)> visit) const;
   void name_hosts();
   [[nodiscard]] Presence presence(Place place) const;
   [[nodiscard]] bool may_take(const Berth& spare) const;
   void free_berth(State& state, bool is_host_lost);
-  void tell_of_move(Rank rank, const Berth& berth);
+  /// Tells all hosts where the rank is now.
+  void relist(Rank rank);
   /// False unless it is about a successor.
   bool take_for_successor(Place place, const Message& message);
   void take(Place place, const Message& message);
@@ -168,7 +172,7 @@ class RemoteRanks final : public Ranks {
   std::set<std::string> draining_;
   std::map<std::string, std::set<Place>> places_;  ///< By host.
   std::vector<Host> hosts_;
-  std::string moves_;
+  std::map<Rank, std::string> relisted_;  ///< The lines of `bootstrap::Berths`.
   std::string keeper_;
   bool is_drainable_ = false;
   /// Where supervisors could not print, and have handed over for that.

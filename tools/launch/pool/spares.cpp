@@ -4,6 +4,20 @@
 
 namespace landfall::launch {
 
+std::vector<Berth> berths_for(std::span<const HostSlot> slots,
+                              absl::FunctionRef<Place(const HostSlot&)> place_for) {
+  std::vector<bootstrap::PortTurn> turns = bootstrap::port_turns(slots);
+  std::vector<Berth> berths;
+  for (const HostSlot& slot : slots)
+    berths.push_back({slot, place_for(slot), std::move(turns[berths.size()])});
+  return berths;
+}
+
+void Spares::for_each(absl::FunctionRef<void(const Berth&)> visit) const {
+  std::ranges::for_each(ready_, visit);
+  for (const auto& [host, absence] : absences_) std::ranges::for_each(absence.berths, visit);
+}
+
 std::optional<Berth> Spares::take(absl::FunctionRef<bool(const Berth&)> is_fit) {
   const auto found = std::ranges::find_if(ready_, is_fit);
   if (found == ready_.end()) return std::nullopt;

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "bootstrap/directory/berths.hpp"
 #include "landfall/hosts.hpp"
 #include "launch/base/notebook.hpp"
 #include "launch/base/place.hpp"
@@ -18,11 +19,22 @@ namespace landfall::launch {
 struct Berth {
   HostSlot slot;
   Place place = 0;
+  bootstrap::PortTurn turn{};
+
+  /// What the rank's process, and those that look for it, are told.
+  [[nodiscard]] std::string line_for(Rank rank) const {
+    return bootstrap::BerthOfRank{rank, slot, turn}.line();
+  }
 
   static auto fields(auto& m) {
-    return std::tie(m.slot.host, m.slot.port, m.slot.login, m.slot.rack, m.place);
+    return std::tie(m.slot.host, m.slot.port, m.slot.login, m.slot.rack, m.place, m.turn.earlier,
+                    m.turn.listed);
   }
 };
+
+/// One for each slot, in the place that `place_for` gives it.
+std::vector<Berth> berths_for(std::span<const HostSlot> slots,
+                              absl::FunctionRef<Place(const HostSlot&)> place_for);
 
 /// The next supervisor's steady clock has another start.
 using Calendar = std::chrono::system_clock;
@@ -57,6 +69,8 @@ class Spares {
   [[nodiscard]] const std::vector<Berth>& ready() const { return ready_; }
   /// By host.
   std::map<std::string, Absence>& absences() { return absences_; }
+
+  void for_each(absl::FunctionRef<void(const Berth&)> visit) const;
 
   std::optional<Berth> take(absl::FunctionRef<bool(const Berth&)> is_fit);
   /// It is ready, unless its host is away.
