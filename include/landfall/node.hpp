@@ -120,7 +120,8 @@ class LANDFALL_API Node : public Channel {
   ///
   /// Returns the first failure among the sends and receives that had no callback, unless the
   /// program has heard of it from a drain or an earlier `close`. If the program never looks at the
-  /// result, that failure stays unheard, and the process cannot end with status 0.
+  /// result, that failure stays unheard, and the process cannot end with status 0. Leaving with the
+  /// last copy of a checkpoint's part is such a failure too.
   Closed close() const;  // NOLINT(modernize-use-nodiscard): dropping it loses nothing
 
  private:

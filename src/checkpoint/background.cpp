@@ -70,8 +70,13 @@ Error Background::await() {
   return outcome_;
 }
 
+bool Background::await_for(Clock::duration limit) {
+  std::unique_lock lock(mutex_);
+  return has_ended_.wait_for(lock, limit, [this] { return !is_busy_; });
+}
+
 void Background::stop() {
-  *is_called_off_ = true;
+  call_off();
   await();
 }
 

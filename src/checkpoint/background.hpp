@@ -30,13 +30,17 @@ class Background {
   /// The folder's newest is what the work has just gone on from, so the interval begins.
   void note_restored();
 
-  // All members call these three in the same order.
+  // All members call these in the same order.
   /// `kept` has the parts that the plan gives this member.
   void start(const Group& group, const Plan& plan, KeptParts kept);
   /// Returns how the last write has ended, once it has. All members get the same, unless the view
   /// has ended.
   Error await();
-  /// The same, but a write that has bytes left is given up.
+  /// False if the write has not ended by then.
+  bool await_for(Clock::duration limit);
+  /// A write that has bytes left is given up.
+  void call_off() { *is_called_off_ = true; }
+  /// Calls it off, and waits for its end.
   void stop();
 
  private:

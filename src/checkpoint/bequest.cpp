@@ -28,16 +28,51 @@ std::string heading(Heir::Ask ask, const wire::Member& sender,
 }  // namespace
 
 Bequest::Bequest(Courier::Trip& trip, Heir& heir, const Images& images, Rank partner,
-                 std::vector<std::uint64_t> kernels)
+                 std::vector<Site> sites)
     : trip_(trip),
       heir_(heir),
       partner_(partner),
-      kernels_(std::move(kernels)),
+      sites_(std::move(sites)),
       known_lives_{trip.self().life} {
   for (const auto& [name, image] : images) items_.push_back({name, image});
 }
 
-bool Bequest::run() {
+Bequest::Outcome Bequest::run(const std::map<Rank, std::uint32_t>& other_keepers) {
+  give_away();
+  give_up_on_racks();
+  Outcome outcome = Outcome::safe;
+  for (std::size_t index = 0; index < items_.size() && !trip_.processes().empty(); ++index) {
+    const auto has_refused = [index](const Candidate& each) {
+      return each.state == Candidate::State::willing && each.has[index] == Copies::refused;
+    };
+    if (is_on_two_hosts(items_[index]) ||
+        !(has_missed_any_ || std::ranges::any_of(candidates_, has_refused)))
+      continue;
+    if (items_[index].holders.empty() && !do_all_stay(other_keepers)) return Outcome::lost;
+    outcome = Outcome::exposed;
+  }
+  return outcome;
+}
+
+/// A silent one may well have its copies, and one fault must not fail the job. False for none.
+bool Bequest::do_all_stay(const std::map<Rank, std::uint32_t>& processes) const {
+  const std::vector<Heir::Mark> marks = heir_.leavers();
+  const auto stays = [&](const Candidate& each) {
+    const auto process = processes.find(each.member.rank);
+    return process != processes.end() && process->second == each.member.generation &&
+           marks[each.member.rank] <= each.member.generation && process_of(each) != nullptr &&
+           (each.state != Candidate::State::out || each.is_only_silent);
+  };
+  return !processes.empty() && std::ranges::count_if(candidates_, stays) == std::ssize(processes);
+}
+
+/// False if it has already.
+bool Bequest::give_up_on_racks() {
+  hosts_.reset();
+  return std::exchange(heeds_racks_, false);
+}
+
+void Bequest::give_away() {
   using enum Candidate::State;
   find_candidates();
   // If these are stopped, their time runs from now.
@@ -59,8 +94,12 @@ bool Bequest::run() {
         widened_at = trip_.age();
       }
       greet(width);
-      if (count(greeted) + count(receiving) == 0) break;
+      if (count(greeted) + count(receiving) == 0) {
+        if (!give_up_on_racks()) break;
+        continue;
+      }
     }
+    if (heeds_racks_ && trip_.age() - progress_at_ >= trip_.timeout() / 2) give_up_on_racks();
     if (is_time_up()) {
       has_missed_any_ = true;
       break;
@@ -68,15 +107,6 @@ bool Bequest::run() {
     trip_.wait();
     rule_out_leavers();
   }
-  for (std::size_t index = 0; index < items_.size() && !trip_.processes().empty(); ++index) {
-    const auto has_refused = [index](const Candidate& each) {
-      return each.state == willing && each.has[index] == Copies::refused;
-    };
-    if (!is_on_two_hosts(items_[index]) &&
-        (has_missed_any_ || std::ranges::any_of(candidates_, has_refused)))
-      return false;
-  }
-  return true;
 }
 
 bool Bequest::has_last_copies() const {
@@ -93,7 +123,7 @@ void Bequest::ask_who_leaves() {
 
   // Even an answer that comes too late for this saves questions.
   const auto is_known = std::make_shared<bool>();
-  for (Rank rank = 0; rank < kernels_.size() && !*is_known && trip_.age() < limit; ++rank) {
+  for (Rank rank = 0; rank < sites_.size() && !*is_known && trip_.age() < limit; ++rank) {
     const auto found = trip_.processes().find(rank);
     if (found == trip_.processes().end()) continue;
     const Process lowest = found->second;
@@ -148,7 +178,7 @@ void Bequest::find_candidates() {
     }
   }
   for (const auto& [turn, member] : by_turn) {
-    candidates_.push_back({member, kernels_[member.rank]});
+    candidates_.push_back({member, sites_[member.rank]});
     hosts_.reset();
   }
 }
@@ -174,12 +204,16 @@ void Bequest::rule_out(Candidate& candidate) {
   }
 }
 
+void Bequest::give_up_on(Candidate& candidate) {
+  has_missed_any_ = true;
+  candidate.is_only_silent = true;
+  rule_out(candidate);
+}
+
 void Bequest::give_up_on_the_silent() {
   for (Candidate& each : candidates_) {
-    if (each.state != Candidate::State::greeted || trip_.age() - each.asked_at < trip_.timeout())
-      continue;
-    has_missed_any_ = true;
-    rule_out(each);
+    if (each.state == Candidate::State::greeted && trip_.age() - each.asked_at >= trip_.timeout())
+      give_up_on(each);
   }
 }
 
@@ -201,7 +235,9 @@ bool Bequest::are_apart(const Candidate& one, const Candidate& other) {
     for (Candidate& candidate : candidates_) {
       if (candidate.state == Candidate::State::out) continue;
       candidate.seat = sites.size();
-      sites.push_back({candidate.kernel, crc64(wire::bytes_of(candidate.member.endpoint.address))});
+      sites.push_back({candidate.site.kernel,
+                       crc64(wire::bytes_of(candidate.member.endpoint.address)),
+                       heeds_racks_ ? candidate.site.rack : 0});
     }
     hosts_.emplace(sites);
   }
@@ -316,8 +352,7 @@ void Bequest::ask(Candidate& candidate, Candidate::State state, std::string ques
       candidate.state = Candidate::State::willing;
       return;
     }
-    has_missed_any_ = true;
-    rule_out(candidate);
+    give_up_on(candidate);
   };
   trip_.ask(*process, std::move(question), std::move(handle));
 }
@@ -325,14 +360,15 @@ void Bequest::ask(Candidate& candidate, Candidate::State state, std::string ques
 void Bequest::take_answer(Candidate& candidate, std::span<const std::size_t> items,
                           std::string answer) {
   const auto values = wire::Letter{{}, std::move(answer)}.enclosed<std::uint64_t>();
-  if (values.size() != items.size() + 1) return rule_out(candidate);
-  if (std::exchange(candidate.kernel, values.front()) != values.front()) hosts_.reset();
+  if (values.size() != items.size() + 2) return rule_out(candidate);
+  if (candidate.site.kernel != values[0] || candidate.site.rack != values[1]) hosts_.reset();
+  candidate.site = {.kernel = values[0], .rack = values[1]};
   const bool was_greeted =
       std::exchange(candidate.state, Candidate::State::willing) == Candidate::State::greeted;
   candidate.has.resize(items_.size(), unknown);
   for (std::size_t place = 0; place < items.size(); ++place) {
     Item& item = items_[items[place]];
-    const std::uint64_t has = values[place + 1];
+    const std::uint64_t has = values[place + 2];
     if (was_greeted && has == 0) continue;
     const std::uint64_t had = std::exchange(candidate.has[items[place]], has);
     if (has == 0 || has == Copies::refused) continue;

@@ -10,18 +10,23 @@
 
 namespace landfall::checkpoint {
 
-/// Gives images to processes that stay, until each image is on two of their hosts or nobody is left
-/// to ask. One of its holders must not be among the `Heir::doomed`. Only a process's own answer
-/// counts. All else that is known of it just saves questions.
+/// Gives images to processes that stay, until each image is in two of their racks, or else on two
+/// hosts, or nobody is left to ask. One of its holders must not be among the `Heir::doomed`. Only a
+/// process's own answer counts. All else that is known of it just saves questions.
 class Bequest {
  public:
-  /// `kernels` has those of the ranks as they were last seen.
-  Bequest(Courier::Trip& trip, Heir& heir, const Images& images, Rank partner,
-          std::vector<std::uint64_t> kernels);
+  enum class Outcome : std::uint8_t {
+    safe,     ///< Or as safe as those that stay can make it, which may be nobody.
+    exposed,  ///< An image lacks a holder, since a process had no room or was out of reach.
+    lost,     ///< And one has none at all, for all that is known.
+  };
 
-  /// Blocks. False if some image lacks a holder because a process that may stay had no room or was
-  /// out of reach.
-  bool run();
+  /// `sites` has those of the ranks as they were last seen.
+  Bequest(Courier::Trip& trip, Heir& heir, const Images& images, Rank partner,
+          std::vector<Site> sites);
+
+  /// Blocks. The `other_keepers`, by rank and generation, were given the same images.
+  Outcome run(const std::map<Rank, std::uint32_t>& other_keepers);
   /// Whether some image has no holder at all.
   [[nodiscard]] bool has_last_copies() const;
 
@@ -32,9 +37,10 @@ class Bequest {
     enum class State : std::uint8_t { unasked, greeted, willing, receiving, out };
 
     wire::Member member;
-    std::uint64_t kernel;
+    Site site;
     State state = State::unasked;
     bool has_taken_bytes = false;
+    bool is_only_silent = false;  ///< If it is out.
     Clock::duration asked_at{};
     Clock::duration round_trip{};  ///< Of its quickest answer.
     std::size_t question_bytes = 16 << 10;
@@ -48,12 +54,16 @@ class Bequest {
     bool is_on_two_hosts = false;
   };
 
+  void give_away();
+  [[nodiscard]] bool do_all_stay(const std::map<Rank, std::uint32_t>& processes) const;
+  bool give_up_on_racks();
   void ask_who_leaves();
   void find_candidates();
   [[nodiscard]] const Process* process_of(const Candidate& candidate) const;
   [[nodiscard]] std::size_t count(Candidate::State state) const;
   void rule_out_leavers();
   void rule_out(Candidate& candidate);
+  void give_up_on(Candidate& candidate);
   void give_up_on_the_silent();
   [[nodiscard]] bool is_time_up() const;
   bool are_apart(const Candidate& one, const Candidate& other);
@@ -75,7 +85,7 @@ class Bequest {
   /// `landfall retire` does not count on a process that is leaving, so later ones do not matter.
   std::vector<std::uint64_t> doomed_ = heir_.doomed();
   Rank partner_;
-  std::vector<std::uint64_t> kernels_;
+  std::vector<Site> sites_;
   std::vector<Item> items_;
   std::deque<Candidate> candidates_;
   std::set<std::uint64_t> known_lives_;
@@ -83,6 +93,7 @@ class Bequest {
   Clock::duration progress_at_{};  ///< When a candidate last had more of an image.
   Clock::duration answered_at_{};
   bool has_missed_any_ = false;
+  bool heeds_racks_ = true;  ///< A whole rack then counts as one host.
 };
 
 }  // namespace landfall::checkpoint

@@ -23,12 +23,6 @@ namespace {
 /// For the others to end a last collective, in a job that is ending without `finish`.
 constexpr std::chrono::seconds time_to_follow_a_departure{2};
 
-/// The same in all processes of this run. One that never gathered with others is its own run.
-std::uint32_t run_of(const wire::Member& self) {
-  return self.run == wire::Run{} ? self.life
-                                 : checkpoint::crc64(std::as_bytes(std::span(self.run)));
-}
-
 /// The node itself closes only after static destructors, which may free buffers that are in use.
 /// Exit handlers that run after this one may still save and finish.
 void hand_over_at_exit() {
@@ -53,7 +47,7 @@ struct Checkpoints::State {
           thread.run_at(Clock::now() + time_to_follow_a_departure,
                         [this, view] { handle_departure(view); });
         }),
-        protocol(node, waiter, options, run_of(node.core().views.self)) {}
+        protocol(node, waiter, options) {}
 
   /// It needs `mutex`.
   [[nodiscard]] Channel newest_channel() const {

@@ -1,6 +1,5 @@
 #include "checkpoint/handover.hpp"
 
-#include "checkpoint/bequest.hpp"
 #include "node/inner_posts.hpp"
 
 namespace landfall::checkpoint {
@@ -23,7 +22,7 @@ Handover::Handover(const Channel& node)
       courier_(std::make_shared<Courier>(node)),
       heir_(node, copies_),
       partner_((node.rank() + node.size() / 2) % node.size()),
-      kernels_(node.size(), this_kernel()) {}
+      sites_(node.size(), site_of_heir(node)) {}
 
 Courier::Answerer Handover::answerer() {
   return [self = shared_from_this()](Rank source, std::span<const std::byte> question,
@@ -56,8 +55,23 @@ void Handover::enter(const Group& group) {
   for (const Rank rank : group.view().members()) members_[rank] = group.view().generation_of(rank);
   partner_ = group.rank_at(group.hosts().partner_of(group.seat()));
   for (Seat seat = 0; seat < group.sites().size(); ++seat)
-    kernels_[group.rank_at(seat)] = group.sites()[seat].kernel;
+    sites_[group.rank_at(seat)] = group.sites()[seat];
   copies_->measure_room(group);
+}
+
+void Handover::note_keepers(const Pairs& pairs) {
+  const std::scoped_lock lock(mutex_);
+  other_keepers_.clear();
+  for (const auto& [one, other] : pairs) {
+    if (one == other || (one != node_.rank() && other != node_.rank())) continue;
+    const Rank keeper = one == node_.rank() ? other : one;
+    other_keepers_[keeper] = members_[keeper];
+  }
+}
+
+void Handover::note_in_folder(const Label& label) {
+  const std::scoped_lock lock(mutex_);
+  nonce_in_folder_ = label.nonce;
 }
 
 void Handover::finish() {
@@ -71,29 +85,42 @@ void Handover::leave() try {
   const std::scoped_lock lock(mutex_);
   if (std::exchange(is_leaving_, true)) return;
   heir_.stop_taking();
-  if (!OwnNode(node_).core().views.has_left_as_planned()) hand_over(copies_->images());
+  detail::Core& core = OwnNode(node_).core();
+  if (core.views.has_left_as_planned()) return;
+  const Images images = copies_->images();
+  const auto is_in_folder = [this](const auto& each) {
+    return each.first.nonce == nonce_in_folder_;
+  };
+  if (hand_over(images) != Bequest::Outcome::lost || std::ranges::all_of(images, is_in_folder))
+    return;
+  core.loop.unheard_failures()->add(protocol::UnheardFailures::next_drain, 0, [] {
+    return protocol::make_cause(
+        ErrorCode::bad_checkpoint,
+        "this rank has left before `finish` with the last copies of the "
+        "checkpoint, since those that stay have no room or are out of reach");
+  });
 } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
   // Out of memory, this process goes as if it had crashed.
 }
 
 bool Handover::pass_on_if_leaving(const Label& label) {
   const std::scoped_lock lock(mutex_);
-  return !is_leaving_ || hand_over(copies_->images_of(label));
+  return !is_leaving_ || hand_over(copies_->images_of(label)) == Bequest::Outcome::safe;
 }
 
-bool Handover::hand_over(const Images& images) {
+Bequest::Outcome Handover::hand_over(const Images& images) {
   // Other members may be waiting to hear that this one leaves too.
-  if (images.empty() && members_.empty()) return true;
+  if (images.empty() && members_.empty()) return Bequest::Outcome::safe;
   Courier::Trip trip(courier_, members_);
-  Bequest bequest(trip, heir_, images, partner_, kernels_);
-  const bool is_done = bequest.run();
-  if (!is_done && bequest.has_last_copies()) {
+  Bequest bequest(trip, heir_, images, partner_, sites_);
+  const Bequest::Outcome outcome = bequest.run(other_keepers_);
+  if (outcome != Bequest::Outcome::safe && bequest.has_last_copies()) {
     detail::log_warning(node_,
                         "this rank is leaving before `finish`, and has reached no other that takes "
                         "its copies of the checkpoint");
   }
   trip.await_own_answers();
-  return is_done;
+  return outcome;
 }
 
 }  // namespace landfall::checkpoint

@@ -4,8 +4,10 @@
 #include <mutex>
 #include <vector>
 
+#include "checkpoint/bequest.hpp"
 #include "checkpoint/courier.hpp"
 #include "checkpoint/heir.hpp"
+#include "checkpoint/spreading.hpp"
 
 namespace landfall::checkpoint {
 
@@ -24,18 +26,23 @@ class Handover : public std::enable_shared_from_this<Handover> {
   /// Comes before the members meet, so that all of them answer once one has entered.
   void serve(const View& view);
   void enter(const Group& group);
+  /// As a save or a restore has left them.
+  void note_keepers(const Pairs& pairs);
+  /// Its copies are never the last.
+  void note_in_folder(const Label& label);
   /// The work is finished, so nothing is left to hand over.
   void finish();
 
   // These block until the images have been handed over, and need no worker. Any thread but the
   // control thread may call them, any number of times.
+  /// If a last copy goes with this process, that is a failure of the node's `close`.
   void leave();
   /// Comes before the members count on this one's images of that checkpoint. False if they may not.
   bool pass_on_if_leaving(const Label& label);
 
  private:
   Courier::Answerer answerer();
-  bool hand_over(const Images& images);
+  Bequest::Outcome hand_over(const Images& images);
 
   Channel node_;
   std::shared_ptr<Copies> copies_ = std::make_shared<Copies>();
@@ -45,8 +52,10 @@ class Handover : public std::enable_shared_from_this<Handover> {
   std::once_flag serves_sessions_;
 
   std::mutex mutex_;
-  Rank partner_;                           ///< It has most of the images already.
-  std::vector<std::uint64_t> kernels_;     ///< By rank, as far as they are known.
+  Rank partner_;                                 ///< It has most of the images already.
+  std::vector<Site> sites_;                      ///< By rank, as far as they are known.
+  std::map<Rank, std::uint32_t> other_keepers_;  ///< Of its images, with their generations.
+  std::uint64_t nonce_in_folder_ = 0;
   std::map<Rank, std::uint32_t> members_;  ///< Their generations, in the last view that it entered.
   bool is_leaving_ = false;
 };

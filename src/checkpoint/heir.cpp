@@ -11,6 +11,10 @@ constexpr std::string_view no_kernel("\0\0\0\0\0\0\0\0", sizeof(std::uint64_t));
 
 }  // namespace
 
+Site site_of_heir(const Channel& node) {
+  return {.kernel = this_kernel(), .rack = detail::site_of(node).rack};
+}
+
 void Heir::set_members(const View& view) {
   const std::scoped_lock lock(mutex_);
   members_.clear();
@@ -91,7 +95,8 @@ void Heir::answer(Rank source, std::span<const std::byte> question, Reply reply)
 
 std::string Heir::take(Ask ask, std::span<const std::byte> pieces) {
   std::string answer;
-  append(answer, kernel_);
+  append(answer, site_.kernel);
+  append(answer, site_.rack);
   while (pieces.size() >= sizeof(Piece)) {
     const auto piece = wire::load<Piece>(pieces);
     pieces = pieces.subspan(sizeof(Piece));

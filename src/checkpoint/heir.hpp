@@ -10,6 +10,9 @@
 
 namespace landfall::checkpoint {
 
+/// This process's kernel and rack.
+Site site_of_heir(const Channel& node);
+
 /// Answers the processes that leave, and takes their images. It runs on the control thread, so they
 /// wait for no worker and for no call of this process's program.
 class Heir {
@@ -22,8 +25,9 @@ class Heir {
     who_leaves,
     /// The same, but it wants the answer now.
     who_leaves_now,
-    /// Any number of `Piece`s follow, each with its bytes. The answer has this host's kernel, and
-    /// then what `Copies::take` says of each piece. A process that is leaving answers as above.
+    /// Any number of `Piece`s follow, each with its bytes. The answer has this host's kernel and
+    /// rack, and then what `Copies::take` says of each piece. A process that is leaving answers as
+    /// above.
     take,
     /// The same, but it takes nothing, and says 0 unless it has the whole image.
     look,
@@ -60,7 +64,7 @@ class Heir {
 
   Channel node_;
   std::shared_ptr<Copies> copies_;
-  const std::uint64_t kernel_ = this_kernel();
+  const Site site_ = site_of_heir(node_);
   std::mutex mutex_;
   std::map<Rank, Mark> members_;
   std::vector<Mark> leavers_;

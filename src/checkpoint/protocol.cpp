@@ -12,6 +12,8 @@ namespace {
 
 // A commit's note is that of a save, or this and an entry.
 constexpr std::string_view removing_note = "LFCKPT2 removing ";
+// Or this and a standing, before the first save. Its number is 0.
+constexpr std::string_view found_note = "LFCKPT4 found ";
 using membership::removing_commit;
 
 /// What follows `two_levels_note`.
@@ -55,8 +57,7 @@ Error prepare(std::vector<SavedBlock>& blocks) {
 
 }  // namespace
 
-Protocol::Protocol(const Channel& node, const Waiter& waiter, const CheckpointOptions& options,
-                   std::uint32_t run)
+Protocol::Protocol(const Channel& node, const Waiter& waiter, const CheckpointOptions& options)
     : node_(node),
       waiter_(waiter),
       options_hash_(crc64(std::as_bytes(std::span(options.subject)),
@@ -66,7 +67,7 @@ Protocol::Protocol(const Channel& node, const Waiter& waiter, const CheckpointOp
   const auto every = options.folder_every;
   if (every.count() < 0 || (every.count() > 0 && options.folder.empty()))
     fail(ErrorCode::invalid_argument, "`folder_every` needs a `folder`, and cannot be negative");
-  if (!options.folder.empty()) folder_.emplace(node, waiter, options, run);
+  if (!options.folder.empty()) folder_.emplace(node, waiter, options);
   if (every.count() > 0) background_.emplace(node, *folder_, every);
 }
 
@@ -152,12 +153,15 @@ std::vector<RestoredBlock> Protocol::read_from_either_level(const std::vector<Pa
 
 void Protocol::enter(const View& view) {
   written_.reset();
+  found_.reset();
   parts_.begin_view();
   last_ = {};
   is_last_settled_ = false;
   loss_in_memory_ = {};
   Standing standing;
-  const std::optional<Commit>& committed = view.committed();
+  const std::optional<Commit>& committed =
+      view.committed() ? view.committed() : OwnNode(node_).core().earlier.last_commit;
+  const bool has_only_found = committed && committed->number == 0 && folder_;
   const bool is_removing = committed && committed->number == removing_commit;
   const std::uint64_t leaders_hash = group_->leaders(options_hash_);
   group_->together([&] {
@@ -169,6 +173,8 @@ void Protocol::enter(const View& view) {
     }
     if (is_removing) {
       final_base_ = value_in<Entry>(committed->note, removing_note);
+    } else if (has_only_found) {
+      standing = value_in<Standing>(committed->note, found_note);
     } else if (committed && background_) {
       const auto logged = value_in<TwoLevels>(committed->note, two_levels_note);
       last_ = logged.label;
@@ -177,13 +183,10 @@ void Protocol::enter(const View& view) {
       last_ = value_in<Label>(committed->note, saved_note);
     }
   });
-  if (background_ && !committed) {
-    const unsigned resumes = OwnNode(node_).core().resumes_a_commit ? 1 : 0;
-    if (group_->reduce(std::vector{resumes}, Reduce::max).front() != 0)
-      loss_in_memory_ = {ErrorCode::bad_checkpoint, "the last checkpoint was lost with all ranks"};
-  }
-  logged_sequence_ = last_.sequence;
+  is_in_the_log_ = committed.has_value();
+  logged_sequence_ = committed && !is_removing ? committed->number : 0;
   is_last_in_folder_ = folder_ && (!background_ || last_.sequence == 0);
+  if (has_only_found) folder_->take_up_before_a_save(*group_, standing);
   if (last_.sequence > 0 && background_) folder_->take_up(*group_, standing);
   if (last_.sequence > 0 && is_last_in_folder_) folder_->note_saved(last_);
   if (!is_last_in_folder_) parts_.note_found(last_);
@@ -194,6 +197,16 @@ void Protocol::enter(const View& view) {
 void Protocol::locate() {
   last_ = folder_->locate(*group_);
   parts_.note_found(last_);
+  // A keeper that is down need not hold up the work, since the first save asks again.
+  std::ignore = log_what_was_found();
+}
+
+/// Otherwise a run that loses all its processes before its first save has counted could go back to
+/// the beginning, or take a folder that has refused it.
+Error Protocol::log_what_was_found() {
+  if (is_in_the_log_) return {};
+  if (!found_) found_ = folder_->standing();
+  return commit({0, note_of(found_note, *found_)});
 }
 
 /// Another run that is saving may remove a checkpoint while this one reads it.
@@ -234,6 +247,7 @@ std::vector<RestoredBlock> Protocol::read(const std::vector<PartId>& parts) {
     pairs_ = spread(*group_, *copies_, {.label = last_, .wanted = parts, .last_step = [this] {
                                           handover_->pass_on_if_leaving(last_);
                                         }});
+    handover_->note_keepers(pairs_);
   }
   std::vector<RestoredBlock> blocks;
   group_->together([&] {
@@ -318,7 +332,7 @@ void Protocol::make_way(const Outlook& outlook) {
                             .number = last_commit_.number,
                             .note = last_commit_.note,
                             .leaving = wire::RankSet(outlook.leaving),
-                            .skips_the_folder = background_ && !outlook.may_job_end};
+                            .skips_the_folder = outlook.has_skipped_the_folder};
   std::ignore = error_of([&] {
     waiter_.await([&](Callback done) {
       OwnNode(node_).core().views.commit(
@@ -342,6 +356,7 @@ Protocol::Outlook Protocol::save_in_folder(Save& save) {
   const Error fault = prepare(save.blocks);
   Plan plan = agree_on_plan(save);
   group_->together([&] { throw_if(fault); });
+  throw_if(log_what_was_found());
   parts_.note_planned(*group_, plan);
   is_last_settled_ = false;
   // The disk's thread may be left behind, and must not keep the program's pins then.
@@ -397,17 +412,52 @@ Protocol::Outlook Protocol::save_in_memory(Save& save) {
   if (!outlook.is_change_due) advance_.offer(*group_, last_, captured.unchanged_over_changed);
   if (!background_) return outlook;
 
+  outlook.has_skipped_the_folder = true;
   // A run that has lost its folder must hear of it, so its saves wait for the folder's answer.
-  const bool waits = save.to_folder || status.is_refused || outlook.may_job_end;
-  if (!waits && (status.is_busy || status.is_early || outlook.is_change_due)) return outlook;
-  background_->stop();
-  background_->start(*group_, plan, std::move(kept));
-  if (!waits) return outlook;
-  const Error outcome = background_->await();
-  // A member that returns may leave, which would fail the last step of the others' writers.
-  if (!outcome || is_agreed(outcome.code)) group_->together([] {});
-  if (save.to_folder || status.is_refused || !is_agreed(outcome.code)) throw_if(outcome);
+  const bool insists = save.to_folder || status.is_refused;
+  if (!insists && !outlook.may_job_end) {
+    if (!status.is_busy && !status.is_early && !outlook.is_change_due)
+      background_->start(*group_, plan, std::move(kept));
+    return outlook;
+  }
+  const std::optional<Error> outcome = write_and_wait(plan, std::move(kept), insists);
+  if (!outcome) return outlook;
+  // Ranks that come can only help, so they need not wait for a folder that fails.
+  const bool only_grows = outlook.is_change_due && outlook.leaving.empty();
+  if (outcome->code == ErrorCode::try_again && only_grows && !insists) return outlook;
+  throw_if(*outcome);
+  log_standing();
+  outlook.has_skipped_the_folder = false;
   return outlook;
+}
+
+/// Gives nothing if the job has become sure to go on first. The write then goes on by itself.
+std::optional<Error> Protocol::write_and_wait(const Plan& plan, KeptParts kept, bool insists) {
+  background_->call_off();
+  if (!await_background(insists)) return std::nullopt;
+  background_->start(*group_, plan, std::move(kept));
+  if (!await_background(insists)) return std::nullopt;
+  return background_->await();
+}
+
+/// No member returns before all are idle. It might leave, and fail the others' last step.
+bool Protocol::await_background(bool insists) {
+  constexpr std::chrono::milliseconds between_looks{250};
+  const detail::Notices& notices = OwnNode(node_).core().views.notices;
+  for (;;) {
+    const bool is_busy = !background_->await_for(between_looks);
+    const std::vector any = group_->reduce(
+        std::vector{is_busy ? 1U : 0U, insists || notices.may_job_end() ? 1U : 0U}, Reduce::max);
+    if (any[0] == 0 || any[1] == 0) return any[0] == 0;
+  }
+}
+
+/// The program is about to hear that its save is in the folder, so no resume may take an older one.
+void Protocol::log_standing() {
+  handover_->note_in_folder(last_);
+  logged_sequence_ = last_commit_.number + 1;
+  throw_if(
+      commit({logged_sequence_, note_of(two_levels_note, TwoLevels{last_, folder_->standing()})}));
 }
 
 void Protocol::keep_on_two_hosts(const Label& label, const Captured& captured,
@@ -425,6 +475,7 @@ void Protocol::keep_on_two_hosts(const Label& label, const Captured& captured,
                    .leaving = leaving,
                    .meanwhile = check_pins,
                    .last_step = pass_on});
+  handover_->note_keepers(pairs_);
 } catch (const Exception& error) {
   // No member commits after this, and the next save's copy needs the room.
   if (is_agreed(error.code())) copies_->keep_only(last_);
@@ -489,7 +540,7 @@ void Protocol::conclude() {
 /// checkpoint. A keeper that is down costs this checkpoint, and the view goes on.
 Error Protocol::commit(const Commit& commit) {
   last_commit_ = commit;
-  return group_->agree_on([&] {
+  Error outcome = group_->agree_on([&] {
     const Error error = error_of([&] {
       waiter_.await([&](Callback done) { group_->view().commit(commit, std::move(done)); });
     });
@@ -499,6 +550,8 @@ Error Protocol::commit(const Commit& commit) {
     const bool is_misuse = error.code == ErrorCode::invalid_argument;
     throw Exception(ends_view || is_misuse ? error.code : ErrorCode::no_keeper, error.message);
   });
+  is_in_the_log_ = is_in_the_log_ || !outcome;
+  return outcome;
 }
 
 /// A program has no later call with which to make up for a `finish` that has failed.

@@ -19,9 +19,7 @@ namespace landfall::checkpoint {
 /// `Exception`. docs/internals/checkpoints.md gives the reasons for their order.
 class Protocol {
  public:
-  /// `run` is random, and the same in all processes of this run.
-  Protocol(const Channel& node, const Waiter& waiter, const CheckpointOptions& options,
-           std::uint32_t run);
+  Protocol(const Channel& node, const Waiter& waiter, const CheckpointOptions& options);
   Protocol(const Protocol&) = delete;
   /// The handover outlives it, but its images need not. Before a `restore`, they may be another's.
   ~Protocol() {
@@ -67,6 +65,7 @@ class Protocol {
     bool is_change_due = false;
     std::vector<Rank> leaving{};
     bool may_job_end = false;  ///< So the save must not be only in memory.
+    bool has_skipped_the_folder = false;
   };
 
   [[nodiscard]] bool uses_memory() const { return !folder_ || background_; }
@@ -75,6 +74,7 @@ class Protocol {
   void enter(const View& view);
   std::vector<RestoredBlock> read_from_either_level(const std::vector<PartId>& parts);
   void locate();
+  Error log_what_was_found();
   std::vector<RestoredBlock> locate_and_read(const std::vector<PartId>& parts);
   std::vector<RestoredBlock> read_sound_copies(const std::vector<PartId>& parts);
   std::vector<RestoredBlock> read(const std::vector<PartId>& parts);
@@ -84,6 +84,9 @@ class Protocol {
   // These return what the save has made ready for.
   Outlook save_in_folder(Save& save);
   Outlook save_in_memory(Save& save);
+  std::optional<Error> write_and_wait(const Plan& plan, KeptParts kept, bool insists);
+  bool await_background(bool insists);
+  void log_standing();
   void keep_on_two_hosts(const Label& label, const Captured& captured,
                          std::span<const Rank> leaving);
   [[noreturn]] void make_way(const Outlook& outlook);
@@ -110,6 +113,7 @@ class Protocol {
   /// Why this view's checkpoint comes from the folder, though the log names one in memory.
   Error loss_in_memory_{};
   std::uint64_t logged_sequence_ = 0;  ///< The next save's must be higher, even after that.
+  bool is_in_the_log_ = false;         ///< Whether this run has any commit.
   /// Whether `restore` gives `last_` without a look at the folder, as several calls in a row must.
   bool is_last_settled_ = false;
   /// Whether `restore` has proved that it is lost from memory, so that the program may start again.
@@ -117,6 +121,8 @@ class Protocol {
   Error restore_failure_{};  ///< Of the last `restore`.
   /// Its commit has not been seen to succeed, though it may have.
   std::optional<Written> written_;
+  /// Likewise. A view may repeat a commit only with the same note.
+  std::optional<Standing> found_;
   Commit last_commit_{};
   Entry final_base_{};  ///< The folder's base when the work ended.
   Advance advance_{node_, copies_};

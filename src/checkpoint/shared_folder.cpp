@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "checkpoint/files.hpp"
+#include "checkpoint/own_node.hpp"
 #include "node/inner_posts.hpp"
 
 namespace landfall::checkpoint {
@@ -27,15 +28,22 @@ struct Sightings {
   bool operator==(const Sightings&) const = default;
 };
 
+/// A process that never gathered with others is its own run.
+std::uint32_t run_of(const detail::Core& core) {
+  const wire::Member& self = core.views.self;
+  const wire::Run& run = core.earlier.run != wire::Run{} ? core.earlier.run : self.run;
+  return run == wire::Run{} ? self.life : crc64(std::as_bytes(std::span(run)));
+}
+
 }  // namespace
 
-SharedFolder::SharedFolder(const Channel& node, Waiter waiter, const CheckpointOptions& options,
-                           std::uint32_t run)
+SharedFolder::SharedFolder(const Channel& node, Waiter waiter, const CheckpointOptions& options)
     : node_(node),
       disk_(node, std::move(waiter)),
       path_(lasting_path(options.folder)),
       subject_{options.subject},
-      run_(run) {
+      run_(run_of(OwnNode(node).core())),
+      earlier_views_(OwnNode(node).core().earlier.views) {
   if (!subject_.text.empty()) return;
   fail(ErrorCode::invalid_argument,
        "a checkpoint folder needs a `subject` that names this job's input, so that no other job "
@@ -80,6 +88,16 @@ void SharedFolder::take_up(Group& group, const Standing& logged) {
   has_tried_to_save_ = true;
 }
 
+/// A run may take another's later checkpoint until it has tried to save. If no member is left that
+/// would know of that, it may have.
+void SharedFolder::take_up_before_a_save(Group& group, const Standing& logged) {
+  const bool was_there = start_ != 0 || base_.number > 0;
+  const std::vector any =
+      group.reduce(std::vector{was_there ? 1U : 0U, has_tried_to_save_ ? 1U : 0U}, Reduce::max);
+  take_up(group, logged);
+  has_tried_to_save_ = any[0] == 0 || any[1] != 0;
+}
+
 void SharedFolder::note_whole(const Label& label) {
   const std::scoped_lock lock(step_mutex_);
   if (label.sequence > 0) step_ = label.step;
@@ -118,9 +136,35 @@ Survey SharedFolder::survey_on_all(Group& group) {
   }
 }
 
+std::uint32_t SharedFolder::writer_in(const Group& group) const {
+  return static_cast<std::uint32_t>(run_ + earlier_views_ + group.view().number());
+}
+
 /// A later view of this run has left this process behind, and counts as another run.
 bool SharedFolder::is_own(const Survey& survey, const Group& group) const {
-  return survey.origin.writer != 0 && survey.origin.writer - run_ <= group.view().number();
+  return survey.origin.writer != 0 && survey.origin.writer - run_ <= writer_in(group) - run_;
+}
+
+/// The leader's host may lack the mount, and see an empty folder or a stale one in its place.
+void SharedFolder::with_a_second_opinion(Group& group, const std::function<void()>& steps) {
+  const Error error = error_of(steps);
+  if (error.code == ErrorCode::bad_checkpoint) {
+    group.together([&] {
+      const Survey found = survey();
+      if (found.newest.number > 0 && (found.newest == base_ || is_own(found, group)))
+        fail_as_unshared(group, found.newest.name());
+      if (found.newest.number == 0 && base_.number == 0 && found.has_start(start_) &&
+          found.fault == Survey::Fault::none)
+        fail_as_unshared(group, name_of_start(start_));
+    });
+  }
+  throw_if(error);
+}
+
+void SharedFolder::fail_as_unshared(const Group& group, const std::string& name) const {
+  fail(ErrorCode::try_again,
+       "all hosts must share {}, but this one sees {} there, and rank {} did not", path_.string(),
+       name, group.rank_at(0));
 }
 
 void SharedFolder::fail_as_overtaken(const Survey& survey) const {
@@ -205,8 +249,6 @@ void SharedFolder::require_usable(const Survey& found, const Group& group) {
     if (!gap.empty()) throw Exception(ErrorCode::bad_checkpoint, gap);
   }
   if (found.newest.number < known_.number) fail_as_gone(found, known_);
-  if (found.newest.number == 0 && start_ != 0 && group.leads() && !found.has_start(start_))
-    fail_as_gone(found, {});
 }
 
 Label SharedFolder::locate(Group& group) {
@@ -219,6 +261,13 @@ Label SharedFolder::locate(Group& group) {
     if (found.newest.number > 0 && group.leads())
       on_disk([](const Folder& folder, Errand&) { error_of([&] { folder.flush(); }); });
   });
+  if (found.newest.number == 0 && start_ != 0) {
+    with_a_second_opinion(group, [&] {
+      group.by_leader([&] {
+        if (!found.has_start(start_)) fail_as_gone(found, {});
+      });
+    });
+  }
   known_ = base_ = found.newest;
   note_whole(found.label);
   // A mount that all hosts lack looks the same.
@@ -335,14 +384,27 @@ Label SharedFolder::write(Group& group, Label label, Share share,
                           const std::function<void()>& after_reading,
                           std::shared_ptr<const std::atomic<bool>> is_called_off) {
   most_parts_ = std::max(most_parts_, label.parts);
-  const std::vector<PartId> checked = std::move(share.checked);
   has_tried_to_save_ = true;
   interrupted_ = label.nonce;
+  with_a_second_opinion(group, [&] {
+    write_and_publish(group, label, std::move(share), after_reading, std::move(is_called_off));
+  });
+  interrupted_ = 0;
+  base_ = Entry::of(label);
+  note_saved(label);
+  note_whole(label);
+  return label;
+}
+
+void SharedFolder::write_and_publish(Group& group, Label& label, Share share,
+                                     const std::function<void()>& after_reading,
+                                     std::shared_ptr<const std::atomic<bool>> is_called_off) {
+  const std::vector<PartId> checked = std::move(share.checked);
   try {
     label.sequence = claim(group, label) + 1;
     group.together([&] {
       if (share.parts.empty() && !group.leads()) return after_reading();
-      const Origin origin{static_cast<std::uint32_t>(run_ + group.view().number()), history_};
+      const Origin origin{writer_in(group), history_};
       on_disk([label, origin, is_called_off, share = std::move(share), seals = group.leads()](
                   const Folder& folder, Errand& errand) {
         errand.heed(is_called_off);
@@ -369,11 +431,6 @@ Label SharedFolder::write(Group& group, Label label, Share share,
     if (is_agreed(error.code())) give_up(group, label);
     throw;
   }
-  interrupted_ = 0;
-  base_ = Entry::of(label);
-  note_saved(label);
-  note_whole(label);
-  return label;
 }
 
 /// If the draft was taken away, that is the cause of whatever has failed.
@@ -401,7 +458,7 @@ void SharedFolder::remove_previous(Group& group) {
 }
 
 void SharedFolder::require_no_successor(Group& group) {
-  group.by_leader([&] { survey_as_owner(group); });
+  with_a_second_opinion(group, [&] { group.by_leader([&] { survey_as_owner(group); }); });
 }
 
 void SharedFolder::remove_all(Group& group, const Entry& base) {
@@ -413,7 +470,8 @@ void SharedFolder::remove_all(Group& group, const Entry& base) {
     return found.newest.number == 0 && !found.starts.empty() && !found.has_start(start_);
   };
   Survey found;
-  group.by_leader([&] { found = survey_as_owner(group, true); });
+  with_a_second_opinion(group,
+                        [&] { group.by_leader([&] { found = survey_as_owner(group, true); }); });
   group.together([] {});  // As in `claim`.
   by_leader_with_help(group, [&] {
     if (is_next_jobs(found)) return;

@@ -27,9 +27,8 @@ struct Standing {
 /// all get the same error. docs/internals/checkpoints.md gives the reasons for each step.
 class SharedFolder {
  public:
-  /// `run` is random, and the same in all processes of this run. Throws if there is no subject.
-  SharedFolder(const Channel& node, Waiter waiter, const CheckpointOptions& options,
-               std::uint32_t run);
+  /// Throws if there is no subject.
+  SharedFolder(const Channel& node, Waiter waiter, const CheckpointOptions& options);
 
   /// Finds the checkpoint that counts. If there is none, the sequence is 0 and the folder has a
   /// start.
@@ -37,6 +36,8 @@ class SharedFolder {
 
   /// In place of `locate`, for a run that has saved in memory. It touches no file.
   void take_up(Group& group, const Standing& logged);
+  /// Before `locate`, for a run whose log has only what it found.
+  void take_up_before_a_save(Group& group, const Standing& logged);
 
   /// Of the last checkpoint that was found or written. Any thread may call it at any time.
   [[nodiscard]] std::optional<std::uint64_t> step() const;
@@ -77,10 +78,15 @@ class SharedFolder {
   Survey survey_on_all(Group& group);
   Survey survey_or_begin(Group& group);
   void require_usable(const Survey& found, const Group& group);
+  [[nodiscard]] std::uint32_t writer_in(const Group& group) const;
   [[nodiscard]] bool is_own(const Survey& survey, const Group& group) const;
   /// Throws unless the folder holds this run's newest checkpoint or its start, or is there
   /// with no checkpoint and that `may_be_empty`.
   Survey survey_as_owner(const Group& group, bool may_be_empty = false);
+  /// Runs steps in which the leader alone may find the folder lost, and asks all members if it
+  /// does.
+  void with_a_second_opinion(Group& group, const std::function<void()>& steps);
+  [[noreturn]] void fail_as_unshared(const Group& group, const std::string& name) const;
   [[noreturn]] void fail_as_overtaken(const Survey& survey) const;
   [[noreturn]] void fail_as_taken_in_save() const;
   /// For the checkpoint `known`, or for this run's start if there is none.
@@ -91,6 +97,9 @@ class SharedFolder {
   void make_draft(const Group& group, const Label& label);
   /// Shuts out all other saves that are under way, and returns the highest number in use.
   std::uint64_t claim(Group& group, const Label& label);
+  void write_and_publish(Group& group, Label& label, Share share,
+                         const std::function<void()>& after_reading,
+                         std::shared_ptr<const std::atomic<bool>> is_called_off);
   void give_up(Group& group, const Label& label);
   /// As `Group::by_leader`. What the step removes is only withdrawn, and then all members delete
   /// its files together.
@@ -107,7 +116,8 @@ class SharedFolder {
   Disk disk_;
   std::filesystem::path path_;
   Subject subject_;
-  std::uint32_t run_;
+  std::uint32_t run_;  ///< Random, and the same in all processes of this run and of its resumes.
+  std::uint64_t earlier_views_;
   std::uint32_t history_ = 0;  ///< Of the leader's present save.
   Start start_ = 0;            ///< What this run found or made in place of a checkpoint.
   Entry base_{};

@@ -55,10 +55,10 @@ std::vector<Plan::Item> Job::notice() const {
 bool Job::may_end_by_departures() const {
   if (!missed_.empty() || std::ranges::any_of(plan_.items(), Plan::is_vital, &Plan::Item::step))
     return true;
-  // Once half leave, the rest may be about to follow.
-  const std::size_t leavers = std::ranges::count_if(
-      notice(), [](const Plan::Item& item) { return !item.member.is_vacancy(); });
-  return leavers > 0 && leavers >= holders().size() / 2;
+  // Once half are to leave, the rest may be about to follow. The notice may name fewer.
+  const auto leaves = [](const Plan::Item& item) { return !item.member.is_vacancy(); };
+  const std::size_t leavers = std::ranges::count_if(plan_.items(), leaves);
+  return std::ranges::any_of(notice(), leaves) && 2 * leavers >= holders().size();
 }
 
 std::vector<wire::Member> Job::changes_allowed_by(const wire::Commit& commit) const {

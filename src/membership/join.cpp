@@ -190,13 +190,19 @@ class LogRegistry final : public bootstrap::Registry {
     return job != nullptr ? job->transcript().bytes_from(0, SIZE_MAX) : encode(founding(roster));
   }
 
-  /// As far as this process has read the log. The root and each replacement have.
-  [[nodiscard]] bool resumes_a_commit() const {
-    const auto has_committed = [this](const Job& job) {
-      return job.stage() != stage_ && job.checkpoint();
-    };
-    return log_ && options_.stage.value_or("").starts_with(bootstrap::resumed_stage) &&
-           std::ranges::any_of(log_->jobs(), has_committed);
+  /// Each process of a resume is a restart, and so has read the log since the last stage ended.
+  [[nodiscard]] bootstrap::EarlierStages earlier_stages() const {
+    if (!log_ || log_->jobs().empty()) return {};
+    bootstrap::EarlierStages earlier{.run = log_->jobs().front().run()};
+    std::size_t count = 0;
+    for (const Job& job : log_->jobs()) {
+      if (job.stage() == stage_) break;
+      ++count;
+      earlier.views += job.view().number;
+      if (const auto& last = job.checkpoint()) earlier.last_commit = {last->number, last->note};
+    }
+    const bool is_resume = options_.stage == bootstrap::resumed_stage + std::to_string(count);
+    return is_resume && options_.restarted ? earlier : bootstrap::EarlierStages{};
   }
 
  private:
@@ -270,7 +276,7 @@ bootstrap::Membership join_as_rank(const Options& options, Roster& abandoned) {
   membership.entries = registry.entries_of(membership.roster);
   membership.owes_a_pledge = has_a_keeper_by_itself(options);
   membership.join_began = began;
-  membership.resumes_a_commit = registry.resumes_a_commit();
+  membership.earlier = registry.earlier_stages();
   return membership;
 }
 

@@ -233,7 +233,7 @@ Core::Core(const Options& options, bootstrap::Membership membership, ReadyQueue&
       generation(membership.roster[rank].generation),
       endpoint(membership.roster[rank].endpoint),
       rack(membership.rack),
-      resumes_a_commit(membership.resumes_a_commit),
+      earlier(membership.earlier),
       warn_after(options.warn_after),
       users_queue(queue),
       queue(scheduling::watched_if_needed(queue.shared_state())),

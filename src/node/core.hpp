@@ -74,7 +74,7 @@ class Core : public std::enable_shared_from_this<Core> {
   const std::uint32_t generation;
   const wire::Endpoint endpoint;
   const std::string rack;
-  const bool resumes_a_commit;  ///< See `bootstrap::Membership`.
+  const bootstrap::EarlierStages earlier;
   const Clock::duration warn_after;
   ReadyQueue& users_queue;
   const std::shared_ptr<ReadyQueue> queue;

@@ -1,6 +1,9 @@
 // A planned departure loses no copy of a checkpoint, and a fault during one is an ordinary fault.
+#include <future>
+
 #include "checkpoint/handover.hpp"
 #include "membership/log.hpp"
+#include "tests/checkpoint/file_hook.hpp"
 #include "tests/checkpoint/job.hpp"
 #include "tests/views/views.hpp"
 
@@ -145,6 +148,14 @@ TEST(Drain, OfHalfTheMembersWaitsForASaveThatReachesTheFolder) {
   EXPECT_EQ(allowed_by_rank_1(drain, /*skips_the_folder=*/false), 1);
 }
 
+TEST(Drain, OfAThirdNeedsNoFolder) {
+  Draining drain(3);
+  drain.give_notice({1});
+  EXPECT_EQ(allowed_by_rank_1(drain, /*skips_the_folder=*/true), 1);
+  drain.give_notice({2});
+  EXPECT_EQ(allowed_by_rank_1(drain, /*skips_the_folder=*/true), 0);
+}
+
 TEST(Drain, OfARankThatBecomesVitalWaitsForASaveThatReachesTheFolder) {
   Draining drain(6);
   drain.give_notice({1});
@@ -245,6 +256,41 @@ TEST_F(DrainWithBothLevels, WaitsForTheFolderUntilAVitalRankIsBack) {
   drain.job.expect_to_resume_from(12);
   ASSERT_THAT(drain.job.save(13), all_succeed());
   EXPECT_EQ(drain.job.members.at(1).step_in_folder(), 12);
+}
+
+TEST_F(DrainWithBothLevels, LetsNoVitalRankGoAtASaveThatTheFolderHasRefused) {
+  Draining drain(4, options_);
+  ASSERT_THAT(drain.job.save(11, /*to_folder=*/true), all_succeed());
+  drain.give_notice({0}, Plan::Deadline::max(), Plan::Step::vital);
+  {
+    const FileHook is_full(options_.folder, refusing({"write"}, ENOSPC));
+    ASSERT_THAT(drain.job.save(12), all_skip("No space left"));
+  }
+  drain.save_and_change(13);
+  drain.expect_to_leave({0});
+  EXPECT_EQ(drain.job.members.at(1).step_in_folder(), 13);
+}
+
+TEST_F(DrainWithBothLevels, StopsWaitingForAHungFolderOnceItIsWithdrawn) {
+  Draining drain(4, options_);
+  ASSERT_THAT(drain.job.save(11, /*to_folder=*/true), all_succeed());
+  drain.give_notice({0}, Plan::Deadline::max(), Plan::Step::vital);
+  const Inbox<bool> hangs;
+  std::promise<void> release;
+  const FileHook hook(options_.folder,
+                      [hangs, released = release.get_future().share()](const std::string&) {
+                        hangs(true);
+                        released.wait();
+                        return 0;
+                      });
+  const Completions saves;
+  for (auto& [rank, member] : drain.job.members)
+    member.save(12, drain.job.blocks_of(rank, 12), saves);
+  hangs.next();
+  drain.log.plan(std::vector<Rank>{0}, Plan::Step::withdrawn);
+  for (int each = 0; each < 4; ++each) EXPECT_EQ(saves.next().error.code, ErrorCode::revoked);
+  drain.job.expect_to_resume_from(12);
+  release.set_value();
 }
 
 TEST(Drain, PassesAPlainCommitBy) {

@@ -48,6 +48,19 @@ TEST_F(Leaving, TheLastCopyLeavesAViewThatHasEnded) {
   job_.expect_to_resume_from(10);
 }
 
+class LeavingARack : public testing::TestWithParam<Rank> {};
+INSTANTIATE_TEST_SUITE_P(, LeavingARack, testing::Values(0, 1, 2));
+
+TEST_P(LeavingARack, TheCheckpointStillOutlivesAnyRack) {
+  Job job(6, CheckpointOptions(),
+          [](Options& options) { options.rack = std::to_string(options.rank / 2); });
+  job.start_and_save(10);
+  job.members.erase(1);
+  job.nodes.destroy(1);
+  for (const Rank rank : {2 * GetParam(), 2 * GetParam() + 1}) job.lose(rank);
+  job.expect_to_resume_from(10);
+}
+
 TEST(AReplacement, TakesCopiesBeforeItHasCheckpoints) {
   Job job(2, CheckpointOptions());
   job.start_and_save(10);

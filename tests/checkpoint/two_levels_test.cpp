@@ -177,6 +177,19 @@ TEST_F(TwoLevels, TheLogKnowsTheFolderEvenIfNoProcessDoes) {
   EXPECT_FALSE(job_->may_start_again);
 }
 
+TEST_F(TwoLevels, TheLogKnowsOfTheLastSaveThatWasConfirmedInTheFolder) {
+  start(1h);
+  ASSERT_THAT(job_->save(10, true), all_succeed());
+  const fs::path older = folder_.path() / "older";
+  fs::copy(options_.folder, older, fs::copy_options::recursive);
+  ASSERT_THAT(job_->save(20, true), all_succeed());
+  for (Rank rank = 0; rank < 4; ++rank) job_->replace(rank);
+  job_->next_view();
+  fs::remove_all(options_.folder);
+  fs::rename(older, options_.folder);
+  EXPECT_THAT(job_->restore(), all_refuse("is gone"));
+}
+
 TEST_F(TwoLevels, ARunThatHasLostItsFolderIsToldAndChangesNothingThere) {
   start(1ms);
   {

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "bootstrap/join/earlier_stages.hpp"
 #include "bootstrap/join/registry.hpp"
 #include "landfall/options.hpp"
 #include "os/descriptor.hpp"
@@ -25,7 +26,7 @@ struct Membership {
   std::string entries{};           ///< The job's part of the log so far, from `membership::join`.
   bool owes_a_pledge = false;      ///< To a `landfall keeper`. Likewise from there.
   Clock::time_point join_began{};  ///< On the `os::ElapsedClock`. Likewise.
-  bool resumes_a_commit = false;   ///< Of a stage that lost all its ranks. Likewise.
+  EarlierStages earlier{};         ///< Likewise.
 };
 
 /// Blocks until the roster is whole and, in a replacement, until the old process is fenced off.
