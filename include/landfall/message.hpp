@@ -13,9 +13,13 @@
 
 namespace landfall {
 
+class Message;
+
 namespace detail {
 class Core;
-}
+/// The session that it came in.
+std::uint32_t session_of(const Message& message);
+}  // namespace detail
 namespace protocol {
 struct Operation;
 }
@@ -35,6 +39,8 @@ class LANDFALL_API Message {
   [[nodiscard]] Clock::time_point ready_at() const;
 
  private:
+  friend std::uint32_t detail::session_of(const Message& message);
+
   std::shared_ptr<detail::Core> core_;
   protocol::Operation* operation_;
 };

@@ -490,7 +490,7 @@ void ControlLoop::step_aside(protocol::Time now) {
 
 /// Under a backlog, the engine writes sends in groups. So it does those that its own turn posts.
 bool ControlLoop::may_write_itself(const Operation& send) const {
-  if (send.awaits_buffer) return false;
+  if (send.awaits_buffer || send.is_bound) return false;
   // A poster that loses its core in the lane holds up all later records.
   if (crowding_.shares_core_with_a_mover(send.posted_at)) return false;
   return mailbox_.is_asleep() ||

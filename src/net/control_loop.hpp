@@ -71,6 +71,8 @@ class ControlLoop final : public protocol::EngineHost {
   [[nodiscard]] bool is_urgent(ChannelId channel);
   // No urgent message overtakes these.
   void post_revocation(ChannelId channel, std::string reason);
+  /// See `Inflow::epoch`.
+  [[nodiscard]] std::uint32_t epoch_of(Rank rank) { return engine_.peers().epoch_of(rank); }
   void post_cancel(std::uint64_t id);
   /// For a close. It allocates nothing.
   void stop_overtaking();

@@ -4,33 +4,24 @@
 
 #include <system_error>
 
-#include "bootstrap/notes.hpp"
 #include "landfall/view.hpp"
 #include "membership/storage.hpp"
 #include "net/hand_out.hpp"
-#include "net/progress_thread.hpp"
 #include "node/core.hpp"
 #include "node/exit_turn.hpp"
 #include "node/hold.hpp"
 #include "node/inner_posts.hpp"
+#include "node/inside.hpp"
 #include "node/unawaited.hpp"
-#include "protocol/base/forwarder.hpp"
-#include "protocol/base/resumer.hpp"
 #include "protocol/bulk/urgency.hpp"
 #include "wire/checksum.hpp"
 
 namespace landfall {
 namespace {
 
+using detail::Inside;
 using protocol::Operation;
 using Kind = Operation::Kind;
-
-/// Reaches the protected member, which a public header should not offer.
-struct Inside : Channel {
-  static const std::shared_ptr<detail::Core>& core_of(const Channel& channel) {
-    return channel.*&Inside::core_;
-  }
-};
 
 /// The store has nobody to tell of a refusal, and its gets are limited instead. A collective counts
 /// as one operation, by its guard.
@@ -50,6 +41,10 @@ OperationId post(detail::Core& core, detail::Draft operation, detail::Extras ext
   operation->needs_all = extras.needs_all;
   operation->is_inner = extras.is_inner;
   operation->patient = extras.is_patient;
+  if (extras.session) {
+    operation->is_bound = true;
+    operation->epoch = *extras.session;
+  }
   if (extras.block_bytes > 0)
     operation->least_size_class = protocol::size_class_of(extras.block_bytes);
   // The control thread must not be held while another thread exits, as the program's callbacks are.
@@ -69,21 +64,6 @@ OperationId post_standing(const Channel& channel, protocol::Standing standing, b
   detail::address(*operation, channel.id(), Sources::any(), standing.tags.first, {});
   operation->account = std::make_shared<protocol::Standing>(std::move(standing));
   return post(core, std::move(operation), extras);
-}
-
-Job* job_to_end(std::shared_ptr<detail::SharedHold> hold, ChannelId channel, Callback callback,
-                Completion done, protocol::Untold untold) {
-  const std::thread::id sleeper = callback.sleeper();
-  auto tell = [hold = std::move(hold), channel, callback = std::move(callback),
-               done = std::move(done), untold = std::move(untold)]() mutable {
-    // First, as for a plain post: the callback itself may wait for a drain, or exit.
-    hold->await_end();
-    if (done.ok()) return callback(std::move(done));
-    if (calls_for_next_view(done.error.code)) bootstrap::leave_note(bootstrap::Note::lost_a_peer);
-    detail::tell_of_failure(std::move(untold), detail::LeftTo::the_end_as_a_send, channel,
-                            [&] { callback(std::move(done)); });
-  };
-  return Job::from(detail::Waking(sleeper, std::move(tell)));
 }
 
 }  // namespace
@@ -112,6 +92,32 @@ OperationId send(const Channel& channel, Rank destination, Tag tag,
   send->awaits_buffer = options.buffer_follows;
   if (!send->awaits_buffer) set_buffer(*send, pieces);
   return post(core, std::move(send), extras);
+}
+
+ErrorCode send_copy(const Channel& channel, Rank destination, Tag tag, ConstBuffer record,
+                    Callback callback, PostOptions options, Extras extras) {
+  // A refund can run an `on_room` callback, which may destroy the node.
+  const auto alive = Inside::core_of(channel);
+  const auto bytes = record.bytes();
+  if (!alive->copy_budget->could_ever_hold(bytes.size())) return ErrorCode::too_large;
+  if (bytes.size() > max_urgent_bytes && alive->loop.is_urgent(channel.id()))
+    return ErrorCode::too_large;
+  if (!alive->copy_budget->charge(bytes.size())) return ErrorCode::no_room;
+  absl::Cleanup refund = [&] { alive->copy_budget->refund(bytes.size()); };
+  Draft send(Operation::allocate(Kind::send));
+  if (send == nullptr) return ErrorCode::no_room;
+  address(*send, channel.id(), destination, tag, options);
+  set_copy(*send, record);
+  send->callback = std::move(callback);
+  send->account = alive->copy_budget;
+  send->on_completion = [](Operation& done) {
+    done.storage.reset();
+    static_cast<CopyBudget*>(done.account.get())->refund(done.size);
+    call_back_with_one_exit(done);
+  };
+  post(*alive, std::move(send), extras);
+  std::move(refund).Cancel();
+  return ErrorCode::ok;
 }
 
 OperationId receive(const Channel& channel, Sources sources, Tag tag,
@@ -167,53 +173,6 @@ void hurry(const Channel& channel, OperationId receive, std::int32_t priority) {
   });
 }
 
-Callback begin_work(const Channel& channel, Callback callback, bool holds_drains,
-                    const std::atomic<bool>* alarm) {
-  const std::shared_ptr<Core>& core = Inside::core_of(channel);
-  static const std::atomic<bool> fails_with_the_node = true;
-  if (alarm == nullptr) alarm = &fails_with_the_node;
-  const auto awaited = protocol::Resumer::state_of(callback);
-  const std::uint64_t newest_forwarder = protocol::Forwarder::note_post(callback);
-  const bool may_forward = protocol::Forwarder::may_be_in(callback, newest_forwarder);
-  const bool is_listener = callback && !awaited && !protocol::Forwarder::may_be_in(callback, 0);
-  const protocol::Hold terms{.borrows_buffer = true,
-                             .holds_drains = holds_drains || may_forward,
-                             .channel = channel.id(),
-                             .alarm = is_listener ? nullptr : alarm,
-                             .awaited = awaited};
-  // The hold keeps the core.
-  auto end_work = [hold = std::make_shared<SharedHold>(core, terms), &core = *core,
-                   id = channel.id(), awaited, newest_forwarder,
-                   callback = std::move(callback)](Completion done) mutable {
-    if (!callback) {
-      hold->leave_unheard(std::move(done.error));
-      return hold->end();
-    }
-    Job* job = nullptr;
-    net::abort_on_exception([&] {
-      protocol::Untold untold;
-      if (!done.ok()) {
-        const auto& unheard = core.loop.unheard_failures();
-        const bool is_cancelled = done.error.code == ErrorCode::cancelled;
-        if (awaited) {
-          // `close` may have reported a dropped one already, which only the hold knows.
-          awaited->is_dropped() ? hold->leave_unheard(done.error)
-                                : awaited->keep(keep_as_a_send(unheard, id, done.error));
-        } else if (!is_cancelled && protocol::Forwarder::may_be_in(callback, newest_forwarder)) {
-          hold->leave_unheard(done.error);
-        } else if (!is_cancelled) {
-          untold = untold_of(unheard, done.error);
-        }
-      }
-      job = job_to_end(hold, id, std::move(callback), std::move(done), std::move(untold));
-    });
-    // A drain's callback must be queued behind this one, but need not wait for it to start.
-    net::hand_out(Batch(job), *core.queue);
-    hold->end();
-  };
-  return Waking(any_sleeper(), std::move(end_work));
-}
-
 Function<void()> telling_of(const Channel& channel, const Error& failure, Function<void()> job) {
   protocol::Untold untold;
   // An exit need not hear of an ended wait, but a drain must if the callback only forwards it.
@@ -265,6 +224,10 @@ void set_listed(const Channel& channel, std::shared_ptr<const protocol::OtherWai
         std::erase(engine.ledger().other_waits(), waits);
         if (is_listed) engine.ledger().other_waits().push_back(waits);
       });
+}
+
+std::uint32_t session_with(const Channel& channel, Rank rank) {
+  return Inside::core_of(channel)->loop.epoch_of(rank);
 }
 
 bool has_session_with(const Channel& channel, Rank rank) {
@@ -320,26 +283,7 @@ OperationId Channel::send_gather(Rank destination, Tag tag, std::span<const Cons
 
 ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Callback callback,
                              PostOptions options) const {
-  const auto bytes = record.bytes();
-  if (!core_->copy_budget->could_ever_hold(bytes.size())) return ErrorCode::too_large;
-  if (bytes.size() > max_urgent_bytes && core_->loop.is_urgent(id_)) return ErrorCode::too_large;
-  const auto alive = core_;  // A refund can run an `on_room` callback, which may destroy the node.
-  if (!alive->copy_budget->charge(bytes.size())) return ErrorCode::no_room;
-  absl::Cleanup refund = [&] { alive->copy_budget->refund(bytes.size()); };
-  detail::Draft send(Operation::allocate(Kind::send));
-  if (send == nullptr) return ErrorCode::no_room;
-  detail::address(*send, id_, destination, tag, options);
-  detail::set_copy(*send, record);
-  send->callback = std::move(callback);
-  send->account = core_->copy_budget;
-  send->on_completion = [](Operation& done) {
-    done.storage.reset();
-    static_cast<detail::CopyBudget*>(done.account.get())->refund(done.size);
-    detail::call_back_with_one_exit(done);
-  };
-  alive->post(std::move(send));
-  std::move(refund).Cancel();
-  return ErrorCode::ok;
+  return detail::send_copy(*this, destination, tag, record, std::move(callback), options, {});
 }
 
 void Channel::on_room(Function<void()> callback) const {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -38,6 +39,8 @@ struct Extras {
   bool is_patient = false;
   /// Of the block that this is a chunk of. Much smaller messages pass the block's chunks.
   std::uint64_t block_bytes = 0;
+  /// A send fails in any session but this one: see `session_with`.
+  std::optional<std::uint32_t> session{};
 };
 
 /// Gives an operation all that its post says but for the buffer and the callback.
@@ -47,6 +50,8 @@ void address(protocol::Operation& operation, ChannelId channel, Sources peers, T
 OperationId send(const Channel& channel, Rank destination, Tag tag,
                  std::span<const ConstBuffer> pieces, Callback callback, PostOptions options,
                  Extras extras);
+ErrorCode send_copy(const Channel& channel, Rank destination, Tag tag, ConstBuffer record,
+                    Callback callback, PostOptions options, Extras extras);
 OperationId receive(const Channel& channel, Sources sources, Tag tag,
                     std::span<const MutableBuffer> pieces, Callback callback, PostOptions options,
                     Extras extras);
@@ -67,6 +72,8 @@ void hurry(const Channel& channel, OperationId receive, std::int32_t priority);
 /// may call the result, which hands `callback` to the ready queue.
 Callback begin_work(const Channel& channel, Callback callback, bool holds_drains = true,
                     const std::atomic<bool>* alarm = nullptr);
+/// The same for a `call`, whose own operations hold drains and fail an `exit(0)`.
+Callback begin_call(const Channel& channel, Callback callback);
 /// Wraps a job that reports `failure`. Until it starts, an exit treats that as a receive's.
 Function<void()> telling_of(const Channel& channel, const Error& failure, Function<void()> job);
 /// As `net::hand_out`, even if the program's queue object has been destroyed.
@@ -84,6 +91,8 @@ void run_after_turn(const Channel& channel, net::Command& work);
 /// Status reports and `landfall top` include them from now on, or no longer.
 void set_listed(const Channel& channel, std::shared_ptr<const protocol::OtherWaits> waits,
                 bool is_listed);
+/// Names the present session with that rank, or the time between two.
+std::uint32_t session_with(const Channel& channel, Rank rank);
 /// Only for work on the control thread.
 bool has_session_with(const Channel& channel, Rank rank);
 void log_warning(const Channel& channel, std::string text);

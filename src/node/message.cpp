@@ -34,6 +34,8 @@ std::uint32_t Message::header() const { return operation_->header; }
 std::span<std::byte> Message::bytes() const { return operation_->pieces.front(); }
 Clock::time_point Message::ready_at() const { return operation_->ready_at; }
 
+std::uint32_t detail::session_of(const Message& message) { return message.operation_->epoch; }
+
 Offer::Offer(std::shared_ptr<detail::Core> core, OperationId id, ChannelId channel, Rank source,
              Tag tag, std::uint64_t size, std::uint32_t header)
     : core_(std::move(core)),

@@ -45,6 +45,10 @@ class Peers {
   [[nodiscard]] Rank size() const { return static_cast<Rank>(slots_.size()); }
   /// Null if the peer is unused.
   [[nodiscard]] Peer* find(Rank rank) const { return slots_[rank].load(std::memory_order_acquire); }
+  [[nodiscard]] std::uint32_t epoch_of(Rank rank) const {
+    const Peer* const peer = rank < size() ? find(rank) : nullptr;
+    return peer != nullptr ? peer->in.epoch.load() : 0;
+  }
 
   // For a turn of the node or of a shard.
   Peer& operator[](Rank rank) {

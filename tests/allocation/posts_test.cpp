@@ -1,6 +1,8 @@
 // A call that throws std::bad_alloc has done nothing, and holds on to nothing.
 
+#include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include "tests/allocation/failing_allocator.hpp"
 #include "tests/support/nodes.hpp"
@@ -85,8 +87,13 @@ std::ptrdiff_t entries_in(const char* folder) {
   return std::distance(std::filesystem::directory_iterator(folder), {});
 }
 
+std::set<std::filesystem::path> thread_ids() {
+  return {std::filesystem::directory_iterator("/proc/self/task"), {}};
+}
+
 TEST_F(OutOfMemory, AFailedJoinLeavesNoThreadOrDescriptor) {
-  const auto threads = entries_in("/proc/self/task");
+  // A count would not do, since the kernel still lists a thread for a moment after its join.
+  const auto threads = thread_ids();
   const auto descriptors = entries_in("/proc/self/fd");
   const Options options;
   const auto join = [&] {
@@ -97,7 +104,8 @@ TEST_F(OutOfMemory, AFailedJoinLeavesNoThreadOrDescriptor) {
     }
   };
   fail_each_allocation(join, [&] {
-    ASSERT_TRUE(eventually([&] { return entries_in("/proc/self/task") == threads; },
+    if (HasFatalFailure()) return;
+    ASSERT_TRUE(eventually([&] { return std::ranges::includes(threads, thread_ids()); },
                            std::chrono::seconds(10)));
     EXPECT_EQ(entries_in("/proc/self/fd"), descriptors);
   });

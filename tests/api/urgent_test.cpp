@@ -201,6 +201,30 @@ TEST_F(Urgent, AMessageDoesNotPassACancelOrARevocation) {
   }
 }
 
+TEST_F(Urgent, ACancelOfAnEarlierOrdinaryReceiveLetsNothingIntoTheLaterOnes) {
+  constexpr int old_count = 50'000;
+  constexpr int new_count = 300;
+  for (ChannelId id = 10; id < 30; ++id) {
+    const Channel sender = nodes_[0].channel(id);
+    const Channel receiver = nodes_[1].channel(id);
+    sender.make_urgent();
+    const auto first = receive(receiver, 0, tag, 0);
+    receiver.make_urgent();
+    const Completions old_ones;
+    for (int n = 0; n < old_count; ++n) receiver.receive(0, tag, {}, old_ones);
+    // The channel opens at a tick, which must come while the cancel takes its course.
+    std::this_thread::sleep_for(30ms + id * 37ms % 100);
+    receiver.cancel(first.id());
+    const Completions new_ones;
+    for (int n = 0; n < new_count; ++n) receiver.receive(0, tag, {}, new_ones);
+    ASSERT_THAT(first.wait(), FailedWith(ErrorCode::cancelled));
+    for (int n = 0; n < new_count; ++n) ASSERT_THAT(send(sender, 1, tag, {}).wait(), Succeeded());
+    for (int n = 0; n < old_count; ++n)
+      ASSERT_THAT(old_ones.next(), FailedWith(ErrorCode::cancelled));
+    for (int n = 0; n < new_count; ++n) ASSERT_THAT(new_ones.next(), Succeeded());
+  }
+}
+
 TEST_F(Urgent, CancellingASendLosesOnceItsCopyHasMatched) {
   auto senders = std::make_unique<StoppedEngine>(nodes_[0]);
   auto receivers = std::make_unique<StoppedEngine>(nodes_[1]);

@@ -37,6 +37,10 @@ Obstacle Messaging::obstacle_to(const Operation& operation) const {
 }
 
 Obstacle Messaging::earlier_session_of(const Operation& operation) const {
+  if (const Peer* const peer = operation.is_bound ? &context_.peer(operation.peer()) : nullptr;
+      peer != nullptr && !peer->cause && operation.epoch != peer->in.epoch) {
+    return {make_cause(ErrorCode::peer_lost, "the session that it belongs to has ended")};
+  }
   const bool is_transfer = operation.kind == Kind::send || operation.kind == Kind::receive;
   const std::uint64_t post_number = posts_done_ + 1;
   if (post_number > posts_before_newest_session_ || !is_transfer) return {};
@@ -110,7 +114,7 @@ void Messaging::fail_operations_of(Peer& peer, const CauseRef& cause, bool certa
   };
   assert(!peer.is_live());
   usher_.recall();
-  ++peer.in.sessions_ended;
+  ++peer.in.epoch;
   inbox_.matcher().sets().note_change(peer.rank());
   // If an earlier ending is still at work, its cause is the right one.
   if (!std::exchange(peer.out.failing, true)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <limits>
 #include <memory>
 #include <vector>
@@ -268,7 +269,8 @@ struct Inflow {
   std::uint32_t pending = 0;
   std::uint32_t pulls = 0;
   std::uint32_t early_pushes = 0;  ///< Arrivals that came with a head.
-  std::uint32_t sessions_ended = 0;
+  /// Changes whenever a session ends or begins. Any thread may read it.
+  std::atomic<std::uint32_t> epoch = 0;
   Invitation invitation{};       ///< As it was last told.
   bool discarding = false;       ///< Between a refusal and the sender's word that it has rewound.
   bool is_read_in_place = true;  ///< Until a checksum of bytes that were fails.

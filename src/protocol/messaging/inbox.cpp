@@ -362,8 +362,8 @@ void Inbox::handle_cancel(Peer& peer, const wire::Frame& frame) {
     return;
   }
   bucket->withdrawn_from = sequence;
-  backlog_.run([this, &peer, key, id = frame.id, session = peer.in.sessions_ended] {
-    if (peer.in.sessions_ended != session) return false;
+  backlog_.run([this, &peer, key, id = frame.id, session = peer.in.epoch.load()] {
+    if (peer.in.epoch != session) return false;
     const auto withdrawn = [&]() -> Arrival* {
       SourceBucket* const rest = matcher_.find(key);
       const bool has_any = rest != nullptr && rest->withdrawn_from != SourceBucket::none;

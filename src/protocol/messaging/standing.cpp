@@ -197,6 +197,7 @@ Operation& StandingReceives::make_receive(const Standing& standing, const Envelo
   receive.channel = envelope.key.channel;
   receive.tag = envelope.key.tag;
   receive.sources = envelope.key.peer;
+  receive.epoch = context_.peer(envelope.key.peer).in.epoch;
   receive.account = standing.operation->account;
   receive.storage = std::move(payload);
   receive.head = std::move(head);

@@ -20,7 +20,8 @@ bool suits_readers(const Operation& receive) {
 
 /// Its frame, without the numbers. Empty if it can have none.
 std::vector<std::byte> copy_of(const Operation& send) {
-  if (send.size > max_urgent_bytes || send.awaits_buffer || send.refusal != ErrorCode::ok)
+  if (send.size > max_urgent_bytes || send.awaits_buffer || send.is_bound ||
+      send.refusal != ErrorCode::ok)
     return {};
   std::vector<std::byte> frame(sizeof(wire::Frame) + send.size);
   wire::FrameWriter writer(frame);

@@ -56,7 +56,7 @@ struct UrgentTicket final : UrgentPlace {
 
   // Of a claim. These are the engine's alone.
   std::optional<Stage> known_stage;
-  std::uint32_t sessions_ended = 0;
+  std::uint32_t epoch = 0;
 };
 
 }  // namespace landfall::protocol

@@ -101,6 +101,10 @@ void Usher::recall() {
   adopt(true);
 }
 
+void Usher::recall_for(ChannelId channel) {
+  if (lane() != nullptr && lane()->may_be_urgent(channel)) recall();
+}
+
 void Usher::note_revoked(ChannelId channel) {
   if (lane() == nullptr || !lane()->is_urgent(channel)) return;
   lane()->shut(channel);
@@ -150,7 +154,7 @@ void Usher::acknowledge(UrgentTicket& claim) {
   const Envelope& message = claim.message;
   Peer& peer = context_.peer(message.key.peer);
   taken_[peer.rank()][message.id] = message.key;
-  claim.sessions_ended = peer.in.sessions_ended;
+  claim.epoch = peer.in.epoch;
   if (claim.known_stage != Stage::reported) {
     if (!claim.is_run) ++unplaced_;
     return;
@@ -181,7 +185,7 @@ void Usher::apply(UrgentTicket& claim) {
     Copies::begin(peer, receive);
     // An ending that came before its post was run has missed it.
     CauseRef cause = messaging_.obstacle_on(receive.channel);
-    if (!cause && claim.sessions_ended != peer.in.sessions_ended)
+    if (!cause && claim.epoch != peer.in.epoch)
       cause = peer.cause ? peer.cause : make_cause(ErrorCode::peer_lost);
     if (cause) inbox.deliveries().fail(receive, cause);
   }

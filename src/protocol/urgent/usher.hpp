@@ -58,6 +58,8 @@ class Usher {
   /// Shuts the lane until the engine has settled, and adopts every claim. It must precede whatever
   /// fails or cancels a receive, or ends the confirmations to a peer.
   void recall();
+  /// The same, unless that channel is certain to be an ordinary one.
+  void recall_for(ChannelId channel);
   void note_revoked(ChannelId channel);
   void forget(const Peer& peer);
 
