@@ -9,7 +9,7 @@ planned made the status fail, but not if the signal came before the save.
 **Fix.** A job that the supervisor has decided to end gives 143 if nothing else fails it, unless it has made its final commit and
 ended by itself.
 
-**Left as it is.** A signal that the user sends to the launcher, or that an agent passes on with no drain, is for the program to judge.
+**Left as it was then,** and [mended since](obliged-signal-gives-0.md). A signal that the user sends to the launcher, or that an agent passes on with no drain, is for the program to judge.
 If all ranks then exit with 0, so does the job.
 
 **Test.** `pool/obliging_ranks_give_0` failed before.

@@ -3,6 +3,10 @@
 #include <chrono>
 #include <cstdint>
 #include <string_view>
+#include <tuple>
+#include <vector>
+
+#include "landfall/options.hpp"
 
 // What a rank tells its launcher beyond its exit status. It goes into a file on the rank's own
 // host, so it needs neither the job's log nor the network. A note that cannot be written is lost.
@@ -13,9 +17,10 @@ inline constexpr const char* notes_variable = "LANDFALL_NOTES";
 
 /// The file has one digit in base 32, the sum of these, and then the process's life in hexadecimal.
 /// Its second line is the process id, and its third the `peer_timeout` in milliseconds. The
-/// fourth has the next digit of the sum.
+/// fourth has the next digit of the sum, and the fifth `Notes::status`. Each further line is one of
+/// `Notes::earlier`.
 enum class Note : std::uint8_t {
-  joined = 1,       ///< A job of several ranks.
+  joined = 1,
   lost_a_peer = 2,  ///< An operation has failed because of another rank.
   aborted = 4,
   succeeded = 8,        ///< It is exiting with 0. That hides `lost_a_peer`, and `aborted` hides it.
@@ -24,17 +29,34 @@ enum class Note : std::uint8_t {
 };
 
 struct Notes {
+  /// A program that had joined, and did not exit with 0.
+  struct Failure {
+    std::uint64_t life = 0;
+    std::int64_t status = 0;  ///< 0 if it never called `exit`.
+  };
+
   unsigned sum = 0;
   std::uint64_t life = 0;
   int process = 0;
   std::chrono::milliseconds peer_timeout{};
+  int status = 0;  ///< If it is exiting with one other than 0.
+  /// The programs that the rank's script has gone on after.
+  std::vector<Failure> earlier{};
 
   static Notes parse(std::string_view text);
   [[nodiscard]] bool has(Note note) const { return (sum & static_cast<unsigned>(note)) != 0; }
+  /// For a process that has ended.
+  [[nodiscard]] bool has_failed() const { return has(Note::joined) && !has(Note::succeeded); }
+
+  /// What still matters once the process has ended.
+  static auto fields(auto& m) { return std::tie(m.sum, m.status, m.earlier); }
 };
 
-/// Replaces the notes of any earlier program of the rank's script.
-void begin_notes(std::uint64_t life, std::chrono::milliseconds peer_timeout, bool is_alone);
+/// Takes the place of any earlier program of the rank's script, unless this is a tool that the rank
+/// runs as a job of its own.
+void begin_notes(std::uint64_t life, const Options& options);
+/// The process is exiting with this status, which is not 0.
+void note_failure(int status);
 void leave_note(Note note);
 
 }  // namespace landfall::bootstrap

@@ -87,6 +87,7 @@ void tell_the_ranks(detail::Core& core, const Roster& roster, int status) try {
 }  // namespace
 
 void detail::exit_now(int status) {
+  bootstrap::note_failure(status);
   // Unlike fflush, this does not wait for a thread that is blocked in reading a stream.
   fcloseall();  // NOLINT(concurrency-mt-unsafe): it is what `exit` does
   std::_Exit(status);

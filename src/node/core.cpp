@@ -200,8 +200,7 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
   os::grow_descriptor_table(sockets_per_peer * (options.size + 2));
   const os::Descriptor metrics_listener = listen_for_scrapes(options);
   bootstrap::Membership membership = membership::join(options);
-  bootstrap::begin_notes(membership.roster[membership.rank].life, options.peer_timeout,
-                         /*is_alone=*/options.size == 1);
+  bootstrap::begin_notes(membership.roster[membership.rank].life, options);
   try {
     const std::optional<wire::Endpoint> keeper = membership.keeper;
     const bool owes_a_pledge = membership.owes_a_pledge;

@@ -154,9 +154,10 @@ std::vector<Listed> listed_nodes() {
 }
 
 /// A process that exits with an error of its own keeps that status.
-void end_nodes(bool is_failing) {
+void end_nodes(std::uint8_t status) {
   std::vector<std::shared_ptr<Core>> living = living_cores();
-  if (is_failing) {
+  if (status != 0) {
+    bootstrap::note_failure(status);
     for (const auto& core : living) {
       if (!core->loop.is_own_thread())
         run_on_engine(*core, stop, longest_wait_of_a_failing_process);
@@ -194,18 +195,16 @@ bool has_joined() {
 [[gnu::destructor(102)]] void handle_exit() {
   if (!has_joined()) return;
   // A handler from before `main`, as from a shared library's constructor, runs after this.
-  const auto end_later = [](int status, void*) {
-    end_nodes(static_cast<std::uint8_t>(status) != 0);
-  };
+  const auto end_later = [](int status, void*) { end_nodes(static_cast<std::uint8_t>(status)); };
   if (std::ftell(cores.load()->status_stream) == 0 && is_inside_exit() &&
       on_exit(end_later, nullptr) == 0)
     return;
-  end_nodes(cores.load()->exit_status.front() != 0);
+  end_nodes(static_cast<std::uint8_t>(cores.load()->exit_status.front()));
 }
 
 /// glibc passes the status to each handler.
 void handle_quick_exit(void* /*unused*/, int status) {
-  if (has_joined()) end_nodes(static_cast<std::uint8_t>(status) != 0);
+  if (has_joined()) end_nodes(static_cast<std::uint8_t>(status));
 }
 
 /// The first handler to be registered runs last.

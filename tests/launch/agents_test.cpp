@@ -72,7 +72,9 @@ TEST_F(HostAgents, OutliveTheirParentInATree) {
       until [ -e "$WORK/over" ]; do sleep 0.1; done)";
   EXPECT_EQ(run(on_hosts({"--fan-out=2", "--restart", "--", "sh", "-c", rank}), isolate), 0)
       << errors();
-  EXPECT_THAT(calls(), UnorderedElementsAre("here>a", "here>b", "a>c", "a>d", "here>a"));
+  // The last two are for the last work of the commands that the lost agent ran.
+  EXPECT_THAT(calls(),
+              UnorderedElementsAre("here>a", "here>b", "a>c", "a>d", "here>a", "here>c", "here>d"));
   EXPECT_THAT(output(), UnorderedElementsAre("[0] a", "[1] b", "[2] c", "[3] d", "[0] a 1"));
   expect_nothing_left();
 }

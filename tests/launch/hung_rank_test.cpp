@@ -76,7 +76,8 @@ TEST_F(RunCommand, ReplacesARestartThatStopsUnderItsScriptBeforeItJoins) {
     if (node.rank() == 1 && node.generation() == 0 &&
         eventually([&] { return exists(work / "0.0"); }))
       std::raise(SIGKILL);
-    std::_Exit(eventually([&] { return exists(work / "1.1"); }) ? 0 : 1);
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread exits
+    std::exit(eventually([&] { return exists(work / "1.1"); }) ? 0 : 1);
   }
   EXPECT_EQ(run({"-n", "2", "--restart", "--max-restarts=2", "--stage=only", "--", "sh", "-c",
                  R"("$@"; exit)", "sh", this_program(),

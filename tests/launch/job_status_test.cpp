@@ -2,10 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <sstream>
 
 #include "bootstrap/secret.hpp"
 #include "landfall/view.hpp"
+#include "launch/base/ranks.hpp"
 #include "membership/removing_commit.hpp"
 
 namespace landfall::launch {
@@ -30,9 +32,11 @@ class Story {
     std::string verb;
     Rank rank = 0;
     words >> verb >> rank;
-    if (verb == "join" || verb == "stage" || verb == "alone") return found(verb);
+    if (verb == "join" || verb == "stage" || verb == "alone" || verb == "resume")
+      return found(verb);
     if (verb == "exit") return exit(rank, words);
     if (verb == "min-ranks") return void(demands_.min_ranks = rank);
+    if (verb == "signal") return void(demands_.signal = static_cast<int>(rank));
     if (verb == "--stage") return void(demands_.must_be_joined = true);
     const membership::Job& job = log_.jobs().back();
     wire::Member member = job.roster()[rank];
@@ -53,7 +57,7 @@ class Story {
     const auto number = static_cast<std::uint8_t>(log_.jobs().size() + 1);
     membership::Roster roster;
     for (Rank rank = 0; rank < (verb == "alone" ? 1U : 3U); ++rank)
-      roster.push_back({.life = rank + 1, .rank = rank, .run = {number}});
+      roster.push_back({.life = 10U * number + rank, .rank = rank, .run = {number}});
     for (const Ending& ending : endings_) {
       if (ending.remedy == Remedy::left_out) roster.at(ending.rank).life = 0;
     }
@@ -61,8 +65,9 @@ class Story {
       const bool is_restarted = std::ranges::count(endings_, rank, &Ending::rank) > 0;
       if (log_.jobs().back().is_open(rank) && !is_restarted) roster[rank].life = 0;
     }
-    log_.apply({Kind::found, roster,
-                bootstrap::hash_of_stage(verb == "stage" ? std::to_string(number) : "")});
+    std::string name = verb == "stage" ? std::to_string(number) : "";
+    if (verb == "resume") name = stage_of_resume(number - 1);
+    log_.apply({Kind::found, roster, bootstrap::hash_of_stage(name)});
   }
 
   void exit(Rank rank, std::istream& words) {
@@ -73,6 +78,9 @@ class Story {
       if (word == "left-out") ending.remedy = Remedy::left_out;
       if (word == "host-lost") ending.cause = Cause::host_lost;
       if (word == "after-its-program") ending.notes = bootstrap::Notes::parse("9");
+      if (word == "interrupted") ending.note_signal(SIGINT);
+      if (word == "first-crashed") ending.notes.earlier = {{10U + rank, 0}};
+      if (word == "first-gave-3") ending.notes.earlier = {{10U + rank, 3}};
       if (word == "retired") ending.cause = Cause::retired;
       if (word == "by-launcher") ending.cause = Cause::launcher;
       if (word == "joined") ending.notes = bootstrap::Notes::parse("1");
@@ -147,7 +155,33 @@ TEST(JobStatus, IsZeroOnlyIfEveryFailureWasMadeUpFor) {
       {0, "min-ranks 2, join, view, exit 1 137 restarted, view, done"},
       {9, "min-ranks 2, join, view, exit 1 137 restarted, exit 2 9 restarted, view, done"},
       {0, "min-ranks 3, join, view, exit 1 137 restarted, view, rejoin 1, view, done"},
-      {0, "min-ranks 2, join, view, exit 1 137 left-out, close 2, view"},
+      {137, "min-ranks 2, join, view, exit 1 137 left-out, close 2, view"},
+      {0, "min-ranks 2, join, view, exit 1 137 left-out, view, close 2"},
+      {1, "min-ranks 2, join, view, close 1, close 2, view, done"},
+      {0, "min-ranks 2, join, view, close 1, view, done"},
+      {0, "min-ranks 3, join, view, close 0, close 1, close 2"},
+      {0, "min-ranks 3, join, view, done, close 1, close 2, view"},
+      // Signals that the ranks oblige with 0.
+      {143, "signal 15, exit 0 0"},
+      {129, "signal 1, join, view"},
+      {0, "signal 15, join, view, done"},
+      {143, "signal 15, join, view, removing"},
+      {0, "signal 15, --stage, stage, view, resume, view, done"},
+      {143, "signal 15, stage, view, done"},
+      {130, "join, exit 1 0 interrupted"},
+      {130, "join, view, exit 1 0 interrupted"},
+      {0, "join, view, close 1, exit 1 0 interrupted, view"},
+      {0, "join, view, done, exit 1 0 interrupted"},
+      // A resume goes on with its stage.
+      {0, "join, view, exit 2 1 left-out, exit 0 9 restarted, exit 1 9 restarted, resume, view"},
+      {1, "join, view, exit 2 1 left-out, exit 0 9 restarted, exit 1 9 restarted, resume"},
+      {0, "join, view, exit 2 1 left-out, exit 0 9 restarted, resume, resume, view, done"},
+      // A script that goes on after its program has failed.
+      {1, "stage, stage, exit 1 0 first-crashed"},
+      {0, "stage, stage, exit 1 0 first-gave-3"},
+      {3, "stage, view, stage, exit 1 0 first-gave-3"},
+      {0, "stage, view, retire 1, view, done, exit 1 0 first-crashed"},
+      {0, "stage, rejoin 1, exit 1 0 first-crashed"},
       // Whose status it is.
       {3, "join, exit 0 1 lost-a-peer, exit 1 3 joined"},
       {1, "join, exit 0 1 joined, exit 1 3 lost-a-peer"},

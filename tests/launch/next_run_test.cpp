@@ -42,7 +42,7 @@ class NextRun : public RunOnHosts {
       std::fputs(error.what(), stderr);
       code = 2;
     }
-    std::_Exit(code);
+    std::exit(code);  // NOLINT(concurrency-mt-unsafe): no other thread exits
   }
 
   [[nodiscard]] std::vector<std::string> joins() const {

@@ -87,7 +87,7 @@ TEST_F(RemoteEnd, IsNotThatOfItsSsh) {
 }
 
 TEST_F(RemoteEnd, LeavesTheCommandTimeForWorkOfItsOwnAndHeedsItsCode) {
-  std::ofstream(file("remote")) << R"(sh -c "$2"; sleep 3; echo fetched; exit 4)";
+  std::ofstream(file("remote")) << R"(sh -c "$2"; sleep 6; echo fetched; exit 4)";
   EXPECT_EQ(run(on_hosts({"-n", "1", "--", "true"})), 4);
   EXPECT_THAT(output(), ElementsAre("[0] fetched"));
 }
@@ -103,6 +103,29 @@ TEST_F(RemoteEnd, LeavesTheCommandTimeForItsWorkAfterALullToo) {
 TEST_F(RemoteEnd, FailsIfTheCommandIsKilledDuringItsOwnWork) {
   std::ofstream(file("remote")) << R"(sh -c "$2"; kill -s KILL $$)";
   EXPECT_EQ(run(on_hosts({"-n", "1", "--", "true"})), 128 + SIGKILL) << errors();
+}
+
+TEST_F(RemoteEnd, FailsIfTheCommandLosesAConnectionOfItsOwnWork) {
+  std::ofstream(file("remote")) << R"(sh -c "$2"; exit 255)";
+  EXPECT_EQ(run(on_hosts({"-n", "1", "--", "true"})), no_connection) << errors();
+}
+
+/// The first run is killed while its rank works, and so never gets to its own work.
+TEST_F(RemoteEnd, RunsACommandAgainThatWasCutOff) {
+  std::ofstream(file("remote")) << R"(echo $$ >"$WORK/proxy"; setsid --wait sh -c "$2" | cat
+                                      echo fetched; exit 4)";
+  const char* rank = R"(kill -s KILL -- -$(cat "$WORK/proxy"))";
+  EXPECT_EQ(run(on_hosts({"-n", "1", "--", "sh", "-c", rank}), isolate), 4) << errors();
+  EXPECT_THAT(output(), ElementsAre("[0] fetched"));
+}
+
+TEST_F(RemoteEnd, HeedsACommandThatAnotherAgentRuns) {
+  std::ofstream(file("hosts")) << "a\nb\nc\n";
+  std::ofstream(file("remote")) << R"(echo >>"$WORK/calls"; sh -c "$2"; [ $1 = c ] || exit 0
+                                      sleep 11; echo cannot fetch >&2; exit 4)";
+  EXPECT_EQ(run(on_hosts({"--fan-out", "2", "--", "true"}), isolate), 4) << errors();
+  EXPECT_THAT(errors(), HasSubstr("[2] cannot fetch"));
+  EXPECT_EQ(lines_of(contents_of(file("calls"))).size(), 3);
 }
 
 TEST_F(RemoteEnd, LeavesNoLineBehindATerminal) {

@@ -58,7 +58,8 @@ class RemoteRank : public RunOnHosts {
     const Options options = Options::from_environment();
     const bool is_first = create_directory(shared("started-" + std::to_string(options.rank)));
     try {
-      std::_Exit(body(options, pool, is_first));
+      std::exit(
+          body(options, pool, is_first));  // NOLINT(concurrency-mt-unsafe): no other thread exits
     } catch (const Exception& error) {
       std::fputs(error.what(), stderr);
       std::_Exit(2);

@@ -9,7 +9,8 @@ namespace landfall::launch {
 
 /// The scripts run "$@". That program joins, records its stage, rank and generation, and stays
 /// until the file $UNTIL exists. Then it closes its node and exits with $CODE, or dies if $DIE is
-/// set. With $ABRUPTLY it runs no exit handlers.
+/// set. With $ABRUPTLY it runs no exit handlers. A script that passes over such an end on purpose
+/// empties $LANDFALL_NOTES.
 class RestartedScript : public RunOnHosts {
  protected:
   int run_script(const std::string& script, bool is_local = false, int ranks = 2) {
@@ -42,6 +43,7 @@ class RestartedScript : public RunOnHosts {
 
   /// Rank 2 has reported, and is stopped until the two others have been through their first stage.
   static constexpr const char* sleeping_through_a_stage = R"(
+      export LANDFALL_NOTES=
       if [ $r = 2 ]; then
         LANDFALL_STAGE=one "$@" one & await joining0; await joining2; sleep 5; kill -s STOP $!; touch stopped
         await past0; await past1; kill -s CONT $!; await over0; await over1; kill $!; exit 0

@@ -243,7 +243,7 @@ TEST_F(RestartedScript, WaitsForARankThatIsBetweenTwoRoundsOfALoop) {
 }
 
 TEST_F(RestartedScript, WaitsForASlowRankAfterAStageThatEndedWithoutExitHandlers) {
-  EXPECT_EQ(run_script(with_a_slow_rank("ABRUPTLY=1", "two")), 0) << errors();
+  EXPECT_EQ(run_script(with_a_slow_rank("ABRUPTLY=1 LANDFALL_NOTES=", "two")), 0) << errors();
   EXPECT_THAT(joins(), UnorderedElementsAre("a 0.0", "a 1.0", "b 0.0", "b 1.0"));
 }
 
@@ -265,7 +265,7 @@ TEST_F(RestartedScript, OfAnotherLauncherThatSleptThroughAStageIsNotTakenIntoThe
 /// Rank 2 reports and is killed, and the others get through the stage before its second try.
 TEST_F(RestartedScript, ThatTriesAStageAgainByItselfIsNotTakenIntoTheNext) {
   const char* script = R"(
-      export DIE=1
+      export DIE=1 LANDFALL_NOTES=
       if [ $r = 2 ]; then
         LANDFALL_STAGE=one "$@" one & await joining0; await joining2; sleep 5; kill -s KILL $!; wait; touch dead
       else
@@ -280,7 +280,7 @@ TEST_F(RestartedScript, ThatTriesAStageAgainByItselfIsNotTakenIntoTheNext) {
 
 TEST_F(RestartedScript, StartsAStageWithArgumentsOfItsOwnAfterOneWithoutExitHandlers) {
   const char* script = R"(
-      [ $again ] || { ABRUPTLY=1 LANDFALL_STAGE=a "$@"; touch round$r; await round0; }
+      [ $again ] || { ABRUPTLY=1 LANDFALL_NOTES= LANDFALL_STAGE=a "$@"; touch round$r; await round0; }
       if [ $r = 0 ]; then LANDFALL_STAGE=b "$@" part.0 & await over; await b0; exit 0; fi
       [ $again ] || exit 1
       LANDFALL_PEER_TIMEOUT=1s LANDFALL_STAGE=b "$@" part.1 || touch b0; touch over)";

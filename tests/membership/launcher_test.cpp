@@ -96,7 +96,7 @@ TEST_F(Launcher, SparesARestartTheWaitForARankThatHasFinished) {
 
 TEST_F(Launcher, SparesARestartTheWaitForARankThatFinishesLater) {
   if (is_rank()) return replace_beside_a_finished_rank();
-  const char* script = R"("$@" || exit; [ $LANDFALL_RANK = 2 ] || exit 0
+  const char* script = R"(LANDFALL_NOTES= "$@" || exit; [ $LANDFALL_RANK = 2 ] || exit 0
       until [ -e "$WORK/restarted" ]; do sleep 0.05; done; sleep 0.5; [ ! -e "$WORK/replaced" ])";
   Command arguments = with_this_test({"--restart", "--max-restarts=1", "--stage=only"});
   arguments.insert(arguments.end() - 2, {"sh", "-c", script, "sh"});

@@ -73,7 +73,7 @@ launch::Reach reach_of(const RunArguments& arguments) {
           : launch::default_remote_start();
   if (remote_start.empty()) throw CLI::ValidationError("--remote-start", "names no command");
   // Another command may do something for each rank, such as making its container.
-  const bool is_ssh = std::filesystem::path(remote_start.front()).filename() == "ssh";
+  const bool is_ssh = launch::is_ssh(remote_start);
   return {remote_start, arguments.agents.value_or(arguments.fan_out || is_ssh), arguments.fan_out,
           arguments.detached_in};
 }

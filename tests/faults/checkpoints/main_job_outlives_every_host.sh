@@ -41,7 +41,7 @@ sleeper, stopped = supervisor(), process_of(supervisor(), "supervisor")
 os.kill(stopped, signal.SIGSTOP)
 await_log(lambda log: log.count("has taken over") == 2, "a takeover from a stopped supervisor")
 await_save()
-lose("a handover", lambda: os.kill(process_of(supervisor(), "--link\0" "2"), signal.SIGTERM), 6)
+lose("a handover", lambda: os.kill(process_of(supervisor(), "--link\0" "3"), signal.SIGTERM), 6)
 lose("an ordinary host", lambda: power_off(next(h for h in (3, 5) if h != supervisor())), 5)
 status = follower.wait(150)
 truth = json.loads(Path("truth").read_text())["digest"]

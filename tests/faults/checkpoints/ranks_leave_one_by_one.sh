@@ -5,7 +5,7 @@
 source "$(dirname "$0")/../harness/file_server.sh"
 build solver
 leaves=1:left4,3:left5,0:left6; control && leaves=
-for how in '' --restart '--min-ranks 3'; do
+for how in '' --restart '--min-ranks 1'; do
   run job.log -n 4 $how -- ./solver plain to=12 every=3 bytes=800000 kill=$leaves finish=1 && has job.log 'rank 2: finished' ||
     bug "with '$how': $(first job.log 'failed|landfall')"
 done

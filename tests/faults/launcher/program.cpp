@@ -98,13 +98,17 @@ int talk(const Node& node) {
 }
 
 // STEPS steps of 50 ms in views, with a commit after each. Rank 1 marks a notice from view
-// WATCHES_FROM on. Once any rank has asked for one, the whole job counts as heeding them.
+// WATCHES_FROM on. Once any rank has asked for one, the whole job counts as heeding them. If
+// OBLIGES is set, a rank exits with 0 once it has had SIGTERM.
 int commits(const Node& node) {
+  static std::atomic<bool> is_told_to_end = false;
+  if (number("OBLIGES") != 0) std::signal(SIGTERM, [](int) { is_told_to_end = true; });
   in_views(node, [&](const View& view) {
     std::printf("view %lu of %zu\n", view.number(), view.members().size());
     std::fflush(stdout);
     for (long step = view.committed() ? view.committed()->number : 0; step < number("STEPS");) {
       sleep_for(50ms);
+      if (is_told_to_end) std::exit(0);
       barrier(view.collectives());
       commit(view, ++step);
       const bool watches = std::cmp_greater_equal(view.number(), number("WATCHES_FROM", LONG_MAX));

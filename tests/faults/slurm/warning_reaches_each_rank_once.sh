@@ -24,7 +24,8 @@ wait $!
 END
 export -f within has
 for tracker in pgid linuxproc; do
-  PROCTRACK=$tracker "$CHECKOUT/scripts/with-slurm" bash operate >slurm.log 2>&1 || broken "the job failed with $tracker"
+  PROCTRACK=$tracker "$CHECKOUT/scripts/with-slurm" bash operate >slurm.log 2>&1
+  (($? == 143)) || broken "the job was not ended by SIGTERM with $tracker"
   for rank in 0 1; do
     got=$(sed -n "s/^$rank: got //p" $tracker.log | xargs)
     [[ $got == "10 14 34 15" ]] || bug "with $tracker, rank $rank got the signals '$got'"

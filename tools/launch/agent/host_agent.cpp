@@ -18,7 +18,6 @@ constexpr auto time_for_slurms_signal = 500ms;
 
 Agent::Agent(AgentSetup setup, std::shared_ptr<Carrier> carrier)
     : signals_(signals_of_a_job(setup.is_task)),
-      witness_(setup.is_task ? std::make_unique<SignalWitness>() : nullptr),
       setup_(std::move(setup)),
       hello_{.life = bootstrap::random_value<std::uint64_t>() | 1,
              .launch = setup_.launch,
@@ -64,6 +63,10 @@ int Agent::run() {
 }
 
 bool Agent::is_done() const {
+  // The status still depends on the wrappers that run here.
+  if (status_ == 0 && setup_.has_wrapper() && !errands_.empty() && link_.is_open() &&
+      silence_ < time_to_exit)
+    return false;
   if (status_ && copy_.is_busy() && Clock::now() < over_at_ + time_to_copy_the_status) return false;
   if (status_) return link_.is_all_confirmed() || !link_.is_open() || silence_ > longest_lull;
   if (leaves_for_ == 0 || !ranks_.is_empty()) return false;
@@ -82,6 +85,7 @@ void Agent::obey(const Message& order) {
     ranks_.end_all();
     status_ = static_cast<int>(order.number);
     over_at_ = Clock::now();
+    if (setup_.attempt > 0) say_goodbye(setup_.is_direct);
   } else if (order.kind == Kind::release) {
     if (!is_leaving_) leave(SIGTERM);
   } else if (order.kind == Kind::start_agent) {
@@ -114,9 +118,17 @@ void Agent::start_agent(std::uint32_t place, std::uint32_t attempt) try {
 }
 
 bool Agent::has_ended(Errand& errand) {
-  errand.start.work({[](const Message&) {}});
-  if (!errand.start.process().wait_for({})) return false;
-  link_.send({Kind::unreached, errand.place, errand.attempt});
+  const std::optional<Exit> exit = errand.start.process().wait_for({});
+  const auto pass_on = [&](std::uint32_t stream, std::string_view line) {
+    if (status_) link_.send({Kind::said, errand.place, 0, stream, 0, std::string(line)});
+  };
+  errand.start.work(
+      {[](const Message&) {}, std::bind_front(pass_on, 0), std::bind_front(pass_on, 1)});
+  const bool has_lasted = errand.start.has_brought_a_goodbye();
+  const bool hangs = status_ && !has_lasted && Clock::now() > over_at_ + time_to_exit;
+  if (!exit && !hangs) return false;
+  link_.send({Kind::unreached, errand.place, errand.attempt, 0, 0,
+              exit && has_lasted ? wire::pack(*exit) : ""});
   return true;
 }
 

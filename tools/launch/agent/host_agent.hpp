@@ -30,8 +30,10 @@ class Agent {
   Agent(AgentSetup setup, std::shared_ptr<Carrier> carrier);
   Agent(const Agent&) = delete;
   Agent& operator=(const Agent&) = delete;
-  /// The agents that it has started have their own links to the supervisor.
+  /// The agents that it has started have their own links to the supervisor. That runs a wrapper
+  /// again which nobody is left to report on.
   ~Agent() {
+    if (setup_.has_wrapper()) return;
     for (Errand& errand : errands_) errand.start.process().let_go();
   }
 
@@ -70,7 +72,8 @@ class Agent {
   void take(const Message& message);
   void obey(const Message& order);
   void start_agent(std::uint32_t place, std::uint32_t attempt);
-  /// What the command prints is dropped. If it has failed, the launcher's own attempt says why.
+  /// What the command prints before the job's end is dropped. If it has failed by then, the
+  /// launcher's own attempt says why.
   bool has_ended(Errand& errand);
   void take_signals(Clock::duration duration);
   void handle_signal(int number);
@@ -89,7 +92,7 @@ class Agent {
   [[noreturn]] void give_up(const char* reason) const;
 
   SignalQueue signals_;
-  std::unique_ptr<SignalWitness> witness_;
+  SignalWitness witness_;
   AgentSetup setup_;
   Hello hello_;
   Poller poller_;

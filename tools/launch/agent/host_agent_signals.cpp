@@ -27,7 +27,8 @@ void Agent::handle_signal(int number) {
   if (number == SIGTERM && !is_leaving_ && !notice_ends_at_ && ranks_.may_be_drained()) {
     notice_ends_at_ = Clock::now() + time_to_drain_itself;
     send_farewell(Kind::notice);
-  } else if (number == SIGHUP || number == SIGINT || number == SIGQUIT || number == SIGTERM) {
+    if (witness_.has_got(number)) ranks_.note_signal(number);
+  } else if (ends_a_job(number)) {
     leave(number);
   } else {
     pass_on(number);
@@ -35,7 +36,8 @@ void Agent::handle_signal(int number) {
 }
 
 void Agent::pass_on(int number) {
-  if (!witness_ || !witness_->has_got(number)) ranks_.signal(number);
+  const bool may_have_it = !ranks_.is_empty() && (setup_.is_task || number == SIGTERM);
+  may_have_it&& witness_.has_got(number) ? ranks_.note_signal(number) : ranks_.signal(number);
 }
 
 void Agent::leave(int number) {

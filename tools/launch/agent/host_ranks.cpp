@@ -16,6 +16,7 @@
 #include "launch/base/ranks.hpp"
 #include "launch/output/lines.hpp"
 #include "launch/output/receipt.hpp"
+#include "launch/process/signal_queue.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -23,8 +24,6 @@ namespace {
 namespace fs = std::filesystem;
 using Kind = Message::Kind;
 
-/// As a shell reports a command that it cannot run.
-constexpr int cannot_start = 127;
 constexpr std::int64_t bytes_a_message = 64 << 10;
 constexpr std::chrono::seconds mending_period{1};
 
@@ -232,12 +231,10 @@ void HostRanks::report_end(Rank rank, const Exit& exit) {
   Child& child = children_.at(rank);
   send_output(rank, child, /*takes_all=*/true);
   for (const std::uint32_t stream : {0, 1}) send_output({Kind::output, rank, child.number, stream});
-  const Message end{Kind::ended,
-                    rank,
-                    child.number,
-                    static_cast<std::uint32_t>(exit.signal),
-                    static_cast<std::uint64_t>(exit.code),
-                    contents_of(file_of(rank, "notes"))};
+  Ending ending = Ending::of_child(rank, child.process ? child.process->pid() : 0, exit,
+                                   child.notes.read(file_of(rank, "notes")));
+  ending.note_signal(child.told_to_end);
+  const Message end{Kind::ended, rank, child.number, 0, 0, wire::pack(ending)};
   link_.send(end);
   if (setup_.is_lasting()) last_ends_[rank] = end;
   children_.erase(rank);
@@ -253,7 +250,8 @@ void HostRanks::look_after() {
     }
     send_output(rank, child, /*takes_all=*/false);
     if (!child.stop_watch.is_due()) continue;
-    const auto stop = child.stop_watch.look(process.pid(), file_of(rank, "notes"));
+    child.stop_watch.look(process.pid(), child.notes.read(file_of(rank, "notes")));
+    const auto stop = child.stop_watch.verdict();
     const std::uint64_t word = stop ? stop->count() + 1 : 0;
     if (std::exchange(child.told_stop, word) != word)
       link_.send({Kind::stopped, rank, child.number, 0, word});
@@ -288,9 +286,8 @@ void HostRanks::report_work() {
   }
 }
 
-bool HostRanks::heeds_notices(Rank rank) const {
-  const auto notes = bootstrap::Notes::parse(contents_of(file_of(rank, "notes")));
-  return notes.has(bootstrap::Note::heeds_notices);
+bool HostRanks::heeds_notices(Rank rank) {
+  return children_.at(rank).notes.read(file_of(rank, "notes")).has(bootstrap::Note::heeds_notices);
 }
 
 /// The supervisor tells all agents, since a host's new processes may have yet to say it themselves.
@@ -307,8 +304,15 @@ bool HostRanks::may_be_drained() {
   return is_job_drainable_ && !is_empty();
 }
 
-void HostRanks::signal(int signal_number) const {
+void HostRanks::signal(int signal_number) {
+  note_signal(signal_number);
   for (const auto& [rank, child] : children_) child.process.value().signal(signal_number);
+}
+
+void HostRanks::note_signal(int signal_number) {
+  for (auto& [rank, child] : children_) {
+    if (child.told_to_end == 0 && ends_a_job(signal_number)) child.told_to_end = signal_number;
+  }
 }
 
 void HostRanks::end_all() {

@@ -8,6 +8,7 @@
 #include "launch/link/agent_setup.hpp"
 #include "launch/link/link.hpp"
 #include "launch/process/guardian.hpp"
+#include "launch/process/notes_file.hpp"
 #include "launch/process/process_tree.hpp"
 #include "os/affinity.hpp"
 #include "wire/work.hpp"
@@ -26,7 +27,9 @@ class HostRanks {
   void look_after();
   /// Tells a new supervisor all that the last may have taken with it.
   void retell();
-  void signal(int signal_number) const;
+  void signal(int signal_number);
+  /// For one that has reached them by another way.
+  void note_signal(int signal_number);
   [[nodiscard]] int registry() const { return guardian_.registry(); }
   /// Kills them all, and reports that.
   void end_all();
@@ -48,6 +51,8 @@ class HostRanks {
     StartOrder order{};
     std::array<Stream, 2> streams{};
     std::optional<Process> process{};
+    NotesFile notes{};
+    int told_to_end = 0;  ///< See `Ending`.
     StopWatch stop_watch{};
     std::uint64_t told_stop = 0;
     wire::Work told_work{};
@@ -72,7 +77,7 @@ class HostRanks {
   void kill(Rank rank);
   void report_end(Rank rank, const Exit& exit);
   void report_work();
-  [[nodiscard]] bool heeds_notices(Rank rank) const;
+  [[nodiscard]] bool heeds_notices(Rank rank);
   void find_out_if_drainable();
   void write_files();
   void mend_files();

@@ -42,6 +42,7 @@ void RankSet::restart(Rank rank) {
   slot.spec.environment[bootstrap::notes_variable] = notes_file(rank);
   std::filesystem::remove(notes_file(rank));
   slot.stop_watch = {};
+  slot.notes = {};
   slot.process = std::make_unique<Process>(
       ProcessSpec{.command = slot.spec.command,
                   .environment = slot.spec.environment,
@@ -75,12 +76,20 @@ std::optional<Ending> RankSet::ending_of(Rank rank) {
   }
   const std::optional<Exit> exit = process(rank).wait_for({});
   if (!exit) return std::nullopt;
-  return Ending{
-      .rank = rank, .exit = *exit, .notes = bootstrap::Notes::parse(contents_of(notes_file(rank)))};
+  return Ending::of_child(rank, process(rank).pid(), *exit,
+                          slots_[rank].notes.read(notes_file(rank)));
 }
 
 std::optional<std::chrono::milliseconds> RankSet::stop_of(Rank rank) {
-  return slots_.at(rank).stop_watch.look(process(rank).pid(), notes_file(rank));
+  Slot& slot = slots_.at(rank);
+  if (slot.stop_watch.is_due())
+    slot.stop_watch.look(process(rank).pid(), slot.notes.read(notes_file(rank)));
+  return slot.stop_watch.verdict();
+}
+
+/// A restart that has failed leaves no process.
+void RankSet::kill(Rank rank) {
+  if (slots_.at(rank).process) slots_[rank].process->signal(SIGKILL);
 }
 
 void RankSet::pass_on(int signal_number, bool /*ends_the_job*/) {

@@ -13,6 +13,7 @@
 #include "launch/base/ranks.hpp"
 #include "launch/output/output_relay.hpp"
 #include "launch/process/guardian.hpp"
+#include "launch/process/notes_file.hpp"
 #include "launch/process/process.hpp"
 #include "launch/process/process_tree.hpp"
 
@@ -43,7 +44,7 @@ class RankSet final : public Ranks {
   /// It also passes on any receipt that the process waits for.
   std::optional<Ending> ending_of(Rank rank) override;
   std::optional<std::chrono::milliseconds> stop_of(Rank rank) override;
-  void kill(Rank rank) override { process(rank).signal(SIGKILL); }
+  void kill(Rank rank) override;
   void pass_on(int signal_number, bool ends_the_job) override;
 
   /// Empty under `Output::inherited`.
@@ -56,6 +57,7 @@ class RankSet final : public Ranks {
     std::vector<LabelledPipe> pipes;
     std::unique_ptr<Process> process;
     StopWatch stop_watch;
+    NotesFile notes;
     bool has_run = false;
   };
 

@@ -38,6 +38,8 @@ class Ranks {
   [[nodiscard]] virtual bool are_remote() const { return false; }
   /// Whether the rank's host is well on the way to being lost.
   virtual bool is_silent(Rank) { return false; }
+  /// False while the present process's host has not been heard since it was told to start that.
+  virtual bool may_have_begun(Rank) { return true; }
   /// Whether the process would fare better if it were started there again.
   virtual bool is_host_well(const Ending&) { return true; }
   /// False if the rank's agent is leaving or has gone, and no other can come.

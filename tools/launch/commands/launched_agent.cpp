@@ -22,6 +22,7 @@ void serve_launcher() {
   raise_descriptor_limit();
   const auto carrier = std::make_shared<Carrier>(copy_of(STDIN_FILENO), copy_of(STDOUT_FILENO));
   const AgentSetup setup = receive_setup(*carrier);
+  if (setup.errand == AgentSetup::Errand::none) return;
   if (setup.errand != AgentSetup::Errand::run_ranks) return attend_to_detached(setup, *carrier);
   if (!setup.doomed_boot.empty() && setup.doomed_boot == own_boot()) {
     std::fputs("landfall: this host has been told to end, and has not rebooted since\n", stderr);
@@ -29,7 +30,6 @@ void serve_launcher() {
   }
   checked(::chdir(setup.folder.c_str()), ("enter the working folder " + setup.folder).c_str());
   Agent(setup, setup.is_direct ? carrier : nullptr).run();
-  say_goodbye();
 }
 
 }  // namespace landfall::launch

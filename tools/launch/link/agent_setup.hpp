@@ -16,8 +16,9 @@ namespace landfall::launch {
 /// All that an agent runs and how. It comes from its command line, its standard input or a private
 /// file, and never over its link, so nobody there can make it run anything else.
 struct AgentSetup {
-  /// See launch/commands/detached.hpp for the last two.
-  enum class Errand : std::uint8_t { run_ranks, detach, attach };
+  /// With `none` it only exits, so that its wrapper goes on to its last work. See
+  /// launch/commands/detached.hpp for the last two.
+  enum class Errand : std::uint8_t { run_ranks, none, detach, attach };
 
   Errand errand = Errand::run_ranks;
   Command command;
@@ -65,6 +66,8 @@ struct AgentSetup {
     return std::chrono::milliseconds(slow_after_ms);
   }
   [[nodiscard]] bool is_lasting() const { return !names.empty(); }
+  /// Whether the command that starts agents may have work of its own after them.
+  [[nodiscard]] bool has_wrapper() const { return !remote_start.empty() && !is_ssh(remote_start); }
   [[nodiscard]] bool is_detached() const { return !record.empty(); }
   /// By which `landfall status` finds a lasting job. It may be empty.
   [[nodiscard]] std::string job_folder() const {

@@ -225,6 +225,9 @@ void Agents::give_up(Place place, const Exit& exit, const std::string& cause) {
   seat = {.attempt = seat.attempt,
           .heard_bytes = seat.heard_bytes,
           .has_stayed_away = !seat.hello && seat.silence >= time_to_come_};
+  for (Seat& child : seats_) {
+    if (child.hello && child.parent == place) child.parent.reset();
+  }
   is_any_lost_ = true;
   handlers_.on_loss(place, exit, cause);
 }
@@ -284,7 +287,6 @@ std::optional<Place> Agents::take_hello(const std::shared_ptr<Carrier>& carrier,
   if (seat.hello && seat.hello->carriers > hello.carriers) return std::nullopt;
   has_any_come_ = true;
   seat.hello = hello;
-  seat.parent.reset();
   seat.closed_for = {};
   open_link(hello.place);
   carrier->send({.kind = Kind::welcome, .number = setup().launch, .text = wire::pack(office())});
@@ -300,9 +302,14 @@ void Agents::take(Place place, const std::shared_ptr<Carrier>& carrier, const Me
   Link& link = seats_[place].link;
   if (link.carrier() != carrier || !link.accept(message)) return;
   for (Observer* const observer : observers_) observer->on_message(place, message);
-  if (message.kind != Kind::unreached) return handlers_.on_message(place, message);
-  if (message.rank < seats_.size() && seats_[message.rank].parent == place)
-    try_from_here(message.rank);
+  if (message.kind != Kind::unreached && message.kind != Kind::said)
+    return handlers_.on_message(place, message);
+  if (message.rank >= seats_.size() || seats_[message.rank].parent != place) return;
+  if (message.kind == Kind::said)
+    return handlers_.on_text(message.rank, message.stream == 0 ? 0 : 1, message.text);
+  if (!is_present(message.rank)) return try_from_here(message.rank);
+  seats_[message.rank].parent.reset();
+  seats_[message.rank].commands_exit = wire::unpack<Exit>(message.text);
 }
 
 void Agents::note_heard(Place place, const std::shared_ptr<Carrier>& carrier, std::size_t bytes) {

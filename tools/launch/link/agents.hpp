@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "launch/base/printing.hpp"
@@ -128,9 +129,9 @@ class Agents {
   void dismiss_all(const std::string& why);
 
   /// Tells the agents that the job has ended with this status, and waits until they have gone.
-  /// Returns the status, which the failure of a command that started one may change. It must not
-  /// have the mutex.
-  int conclude(int status, Printer& errors);
+  /// Returns the status, which the failure of a command that started one may change. It is 0 only
+  /// if a wrapper has succeeded for each place `with_results`. It must not have the mutex.
+  int conclude(int status, const std::set<Place>& with_results, Printer& errors);
 
  private:
   /// An agent that lives finds its carrier dead within a lull, and then calls.
@@ -141,7 +142,8 @@ class Agents {
     Link link{};
     std::optional<Hello> hello{};  ///< The last, of the agent that is there.
     std::uint32_t attempt = 0;
-    std::optional<Place> parent{};  ///< Whose agent is starting this one.
+    std::optional<Place> parent{};        ///< Whose agent runs the command that starts this one.
+    std::optional<Exit> commands_exit{};  ///< By that agent's word, after a goodbye.
     std::unique_ptr<RemoteStart> start{};
     Clock::duration silence{};
     Clock::duration closed_for{};
@@ -185,8 +187,14 @@ class Agents {
   void take(Place place, const std::shared_ptr<Carrier>& carrier, const Message& message);
   void note_heard(Place place, const std::shared_ptr<Carrier>& carrier, std::size_t bytes);
   void look_at(Place place, Clock::duration since_last_look);
-  /// Whether the agent or its command is still there, and whether that must be waited for.
-  std::pair<bool, bool> look_at_the_end(Place place, int& status, Printer& errors);
+
+  // In agents_ending.cpp.
+  struct Conclusion;
+  /// Whether the agent, or its ssh, is still on its way out.
+  bool is_left(Place place);
+  /// Whether the status has yet to wait for it.
+  bool awaits_wrapper(Place place, Conclusion& end);
+  void repeat_wrapper(Place place, Conclusion& end);
 
   Plan plan_;
   Handlers handlers_;

@@ -29,7 +29,7 @@ struct Message {
     busy,      ///< Another agent is still heard in that place.
     file,      ///< Of a detached job's folder. The first line of the text is its name.
     refusal,   ///< The text says why. The agent ends, with its ranks.
-    goodbye,   ///< An agent's last line on the standard error that ssh gave it.
+    goodbye,   ///< On the streams that ssh gave an agent, once it has had `over`.
 
     // To an agent.
     start,        ///< `process` counts from 1, `stream` the resumes. `number` is its window.
@@ -51,8 +51,10 @@ struct Message {
     // From an agent.
     output,     ///< Of that process and stream. An empty text ends it.
     stopped,    ///< `number` is that of `Ranks::stop_of` plus one, or 0 if the process runs again.
-    ended,      ///< `number` is the exit code, `stream` the signal, and the text has its notes.
-    unreached,  ///< The command for `start_agent` has ended.
+    ended,      ///< The text is its `Ending`.
+    unreached,  ///< The command for `start_agent` has ended. After a goodbye, the text is its
+                ///< `Exit`.
+    said,       ///< That command has printed this line on that stream, after the job's end.
     notice,    ///< The agent has had SIGTERM, and waits for the job to make way. It names its boot.
     leaving,   ///< The agent has been told to end, and starts no more. After SIGTERM it names its
                ///< boot.

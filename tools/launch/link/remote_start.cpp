@@ -10,9 +10,9 @@
 namespace landfall::launch {
 namespace {
 
-void send_as_error(const Message& message) {
+void send_on(int stream, const Message& message) {
   const std::string line = Carrier::line_of(message);
-  std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
+  std::ignore = ::write(stream, line.data(), line.size());
 }
 
 }  // namespace
@@ -63,7 +63,7 @@ AgentSetup receive_setup(Carrier& carrier) {
   }
   // The command on the way may hold back either stream.
   const Message ready{.kind = Message::Kind::ready};
-  send_as_error(ready);
+  send_on(STDERR_FILENO, ready);
   carrier.send(ready);
   constexpr int patience_ms = 35'000;
   std::optional<AgentSetup> setup;
@@ -81,6 +81,9 @@ AgentSetup receive_setup(Carrier& carrier) {
   return *setup;
 }
 
-void say_goodbye() { send_as_error({.kind = Message::Kind::goodbye}); }
+void say_goodbye(bool is_direct) {
+  send_on(STDERR_FILENO, {.kind = Message::Kind::goodbye});
+  if (!is_direct) send_on(STDOUT_FILENO, {.kind = Message::Kind::goodbye});
+}
 
 }  // namespace landfall::launch

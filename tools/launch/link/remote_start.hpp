@@ -26,7 +26,7 @@ class RemoteStart {
   std::size_t work(const Handlers& handlers);
   [[nodiscard]] const std::shared_ptr<Carrier>& carrier() const { return carrier_; }
   [[nodiscard]] Process& process() { return *process_; }
-  /// Whether the command has kept its connection until the agent's end.
+  /// Whether the command has kept its connection until the job's end.
   [[nodiscard]] bool has_brought_a_goodbye() const { return has_brought_a_goodbye_; }
 
  private:
@@ -40,6 +40,12 @@ class RemoteStart {
 
 /// The other end of that: what comes on this process's standard input. Throws if that ends first.
 AgentSetup receive_setup(Carrier& carrier);
-void say_goodbye();
+/// Unless the link has used the standard output, it goes there too, since the command on the way
+/// may drop either stream.
+void say_goodbye(bool is_direct);
+
+/// When the job has ended, a command that brings no goodbye within this time has lost its
+/// connection.
+inline constexpr std::chrono::seconds time_to_exit{10};
 
 }  // namespace landfall::launch

@@ -55,11 +55,18 @@ int RemoteRanks::conclude(int status) {
   status = output_.conclude(
       status, council_ || !agents_.starts_agent_in(static_cast<Place>(hosts_.size() - 1)));
   if (council_) council_->close();
+  std::set<Place> with_results;
   {
     const std::scoped_lock lock(agents_.mutex());
-    output_.send_status(status);
+    // A wrapper ends after its agent, so only this host can learn whether it has succeeded.
+    if (status != 0 || !agents_.setup().has_wrapper()) output_.send_status(status);
+    for (const State& rank : ranks_) {
+      const std::optional<Ending>& end = rank.ending;
+      if (end && end->exit.ok() && end->told_to_end == 0 && !rank.is_killed)
+        with_results.insert(rank.berth.place);
+    }
   }
-  return agents_.conclude(status, output_.errors());
+  return agents_.conclude(status, with_results, output_.errors());
 }
 
 std::vector<HostSlot> RemoteRanks::slots() const {
@@ -81,6 +88,7 @@ void RemoteRanks::restart(Rank rank) {
   agents_.summon(place, may_reboot);
   const std::uint32_t next = state.last_process + 1;
   state = {.berth = state.berth, .process = next, .resumes = resumes_, .last_process = next};
+  state.heard_at_start = agents_.heard_from(place);
   output_.excuse(rank);
   send_start(rank, may_reboot);
 }
@@ -150,6 +158,11 @@ bool RemoteRanks::is_silent(Rank rank) {
   return 2 * agents_.silence_of(place) > std::chrono::seconds(agents_.setup().patience);
 }
 
+bool RemoteRanks::may_have_begun(Rank rank) {
+  const std::scoped_lock lock(agents_.mutex());
+  return agents_.heard_from(ranks_[rank].berth.place) > ranks_[rank].heard_at_start;
+}
+
 /// Its agent is not leaving, as for a reboot. Or the keeper has retired a process that is stopped,
 /// or a new agent has come in place of a lost one.
 bool RemoteRanks::is_host_well(const Ending& ending) {
@@ -205,9 +218,7 @@ void RemoteRanks::take(Place place, const Message& message) {
 }
 
 Ending RemoteRanks::ending_in(const Message& message) {
-  return {.rank = message.rank,
-          .exit = {static_cast<int>(message.number), static_cast<int>(message.stream)},
-          .notes = bootstrap::Notes::parse(message.text)};
+  return wire::unpack<Ending>(message.text).value_or(Ending{message.rank, {EXIT_FAILURE}});
 }
 
 void RemoteRanks::take_end(Place place, const Message& message) {

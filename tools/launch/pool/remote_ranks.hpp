@@ -53,6 +53,7 @@ class RemoteRanks final : public Ranks {
   void pass_on(int signal_number, bool ends_the_job) override;
   [[nodiscard]] bool are_remote() const override { return true; }
   bool is_silent(Rank rank) override;
+  bool may_have_begun(Rank rank) override;
   bool is_host_well(const Ending& ending) override;
   bool can_restart(Rank rank) override;
   std::optional<std::string> move(Rank rank, bool is_host_lost) override;
@@ -123,6 +124,7 @@ class RemoteRanks final : public Ranks {
     /// An agent ignores an order with a number that it has had, as from a successor that was
     /// dropped.
     std::uint32_t last_process = 0;
+    std::uint64_t heard_at_start = 0;  ///< See `Agents::heard_from`.
 
     static auto fields(auto& m) {
       return std::tie(m.berth, m.process, m.ending, m.resumes, m.is_killed, m.has_berth,

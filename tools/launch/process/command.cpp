@@ -32,6 +32,10 @@ std::string Exit::describe() const {
                          : fmt::format("was ended by signal {}", signal);
 }
 
+bool is_ssh(const Command& command) {
+  return std::filesystem::path(command.front()).filename() == "ssh";
+}
+
 Command wrapped(Command wrapper, const Command& command) {
   wrapper.insert(wrapper.end(), command.begin(), command.end());
   return wrapper;

@@ -15,6 +15,9 @@ using Environment = std::map<std::string, std::string>;
 /// What ssh exits with when it has no connection.
 inline constexpr int no_connection = 255;
 
+/// As a shell reports a command that it cannot run.
+inline constexpr int cannot_start = 127;
+
 /// How a process ended.
 struct Exit {
   int code = 0;    ///< As a shell reports it: the exit status, or 128 plus the signal.
@@ -24,6 +27,8 @@ struct Exit {
   /// Such as "exited with code 3" or "was ended by SIGKILL".
   [[nodiscard]] std::string describe() const;
 };
+
+bool is_ssh(const Command& command);
 
 /// `command` as the last arguments of `wrapper`.
 Command wrapped(Command wrapper, const Command& command);

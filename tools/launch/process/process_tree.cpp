@@ -6,7 +6,6 @@
 #include <utility>
 #include <vector>
 
-#include "bootstrap/notes.hpp"
 #include "bootstrap/text.hpp"
 #include "launch/process/system.hpp"
 
@@ -98,13 +97,11 @@ std::set<pid_t> groups_in(const std::set<pid_t>& sessions) {
   return groups;
 }
 
-std::optional<std::chrono::milliseconds> StopWatch::look(pid_t child, const fs::path& notes) {
-  if (!is_due()) return verdict_;
+void StopWatch::look(pid_t child, const bootstrap::Notes& noted) {
   next_look_ = Clock::now() + period;
-  const auto noted = bootstrap::Notes::parse(contents_of(notes));
   const std::string stop = is_proc_ours() ? stop_below(child, noted.process) : "";
   const bool has_stayed = std::exchange(last_stop_, stop) == stop && !stop.empty();
-  return verdict_ = has_stayed ? std::optional(noted.peer_timeout) : std::nullopt;
+  verdict_ = has_stayed ? std::optional(noted.peer_timeout) : std::nullopt;
 }
 
 }  // namespace landfall::launch

@@ -3,11 +3,11 @@
 #include <sys/types.h>
 
 #include <chrono>
-#include <filesystem>
 #include <optional>
 #include <set>
 #include <string>
 
+#include "bootstrap/notes.hpp"
 #include "landfall/types.hpp"
 
 // What /proc says of a rank's processes. That of another namespace says nothing.
@@ -26,8 +26,9 @@ class StopWatch {
   static constexpr std::chrono::milliseconds period{500};
 
   [[nodiscard]] bool is_due() const { return Clock::now() >= next_look_; }
-  /// As `Ranks::stop_of`. It looks once in each `period` at most.
-  std::optional<std::chrono::milliseconds> look(pid_t child, const std::filesystem::path& notes);
+  void look(pid_t child, const bootstrap::Notes& noted);
+  /// As `Ranks::stop_of`.
+  [[nodiscard]] std::optional<std::chrono::milliseconds> verdict() const { return verdict_; }
 
  private:
   Clock::time_point next_look_{};

@@ -10,6 +10,10 @@
 
 namespace landfall::launch {
 
+inline bool ends_a_job(int number) {
+  return number == SIGHUP || number == SIGINT || number == SIGQUIT || number == SIGTERM;
+}
+
 /// The signals, other than those that end a job, with which Slurm can be told to warn one.
 std::vector<int> slurms_warnings();
 /// Those that a supervisor or an agent catches.

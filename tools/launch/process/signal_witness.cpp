@@ -1,12 +1,16 @@
 #include "launch/process/signal_witness.hpp"
 
 #include <poll.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <csignal>
+#include <cstring>
 
 #include "launch/process/input_socket.hpp"
+#include "launch/process/system.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -15,10 +19,19 @@ namespace {
 constexpr timespec time_for_the_signal{.tv_sec = 0, .tv_nsec = 250'000'000};
 constexpr int patience_ms = 1000;
 
+/// Whoever signals Landfall's processes by their name or arguments does not reach the ranks, and so
+/// must not reach the witness.
+void change_name(std::size_t bytes_of_arguments) {
+  ::prctl(PR_SET_NAME, "witness");
+  std::memset(program_invocation_name, 0, bytes_of_arguments);
+}
+
 /// All signals are blocked, so they wait until they are asked for. System calls only.
-[[noreturn]] void testify(int socket) {
+[[noreturn]] void testify(int given_socket) {
+  constexpr int socket = STDIN_FILENO;
   ::setsid();
-  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) ::close(stream);
+  ::dup2(given_socket, socket);
+  ::closefrom(socket + 1);
   for (int number = 0; ::read(socket, &number, sizeof number) > 0;) {
     sigset_t asked;
     ::sigemptyset(&asked);
@@ -33,13 +46,14 @@ constexpr int patience_ms = 1000;
 
 SignalWitness::SignalWitness() {
   InputSocket ends = InputSocket::open();
+  const std::size_t bytes_of_arguments = contents_of("/proc/self/cmdline").size();
   sigset_t all;
   sigset_t before;
   ::sigfillset(&all);
   ::pthread_sigmask(SIG_SETMASK, &all, &before);
   pid_ = ::fork();
   if (pid_ == 0) {
-    ends.ours = {};
+    change_name(bytes_of_arguments);
     testify(ends.childs.get());
   }
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);

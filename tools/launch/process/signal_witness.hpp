@@ -6,12 +6,11 @@
 
 namespace landfall::launch {
 
-/// Tells whether a signal has gone to this process's children too. That depends on how a site's
-/// Slurm tracks processes: by cgroup, it signals only a task's own process, unless told otherwise.
-/// The witness is an idle child, in a session of its own as a rank is.
+/// Tells whether a signal has gone to this process's children too, as at a shutdown, or when a
+/// service is stopped. Under Slurm that depends on how the site tracks processes. The witness is an
+/// idle child, in a session of its own as a rank is.
 class SignalWitness {
  public:
-  /// Make it before any connection, of which it would keep a copy open.
   SignalWitness();
   SignalWitness(const SignalWitness&) = delete;
   SignalWitness& operator=(const SignalWitness&) = delete;

@@ -4,8 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
-#include <map>
-#include <set>
+#include <functional>
 
 #include "bootstrap/secret.hpp"
 #include "launch/base/ranks.hpp"
@@ -60,12 +59,21 @@ bool is_missed_by_a_later_stage(Rank rank, std::size_t stage, const History& log
                      });
 }
 
+/// Whether a resume has begun a view since. That has new processes, and the work of the old.
+bool has_resumed_after(std::size_t stage, const History& log) {
+  for (++stage; stage < log.jobs().size() && is_resume(stage, log); ++stage) {
+    if (!log.jobs()[stage].workers().empty()) return true;
+  }
+  return false;
+}
+
 /// A restart is an ending of its own, which counts too.
 bool is_made_up_for(const Ending& ending, const History& log) {
   const bool was_restarted = ending.remedy == Remedy::restarted;
   if (!ending.stage) return was_restarted;
   if (*ending.stage >= log.jobs().size()) return false;  // The log can no longer be read.
   const Job& stage = log.jobs()[*ending.stage];
+  if (has_resumed_after(*ending.stage, log)) return true;
   if (is_missed_by_a_later_stage(ending.rank, *ending.stage, log)) return false;
   if (went_on_without(ending, stage)) return true;
   if (!was_restarted) return false;
@@ -93,22 +101,75 @@ const Ending* first_cause(std::span<const Ending> endings) {
 
 /// A view may begin while restarts are on their way, and finish the work before they come.
 JobStatus check_size(std::span<const Ending> endings, const History& log, Rank min_ranks) {
-  std::map<std::size_t, std::set<Rank>> lost_by_stage;
-  for (const Ending& ending : endings) {
-    if (ending.exit.ok() || !ending.stage) continue;
-    const Job& stage = log.jobs()[*ending.stage];
-    if (stage.workers().empty()) continue;
-    const wire::Member& worker = stage.workers()[ending.rank];
-    if (!worker.is_vacancy() || worker.generation != ending.generation) continue;
-    std::set<Rank>& lost = lost_by_stage[*ending.stage];
-    lost.insert(ending.rank);
-    const auto remaining = std::ranges::count_if(stage.founders(), [&](const auto& founder) {
-      const bool has_come = !founder.is_vacancy() || !stage.workers()[founder.rank].is_vacancy();
-      return has_come && !lost.contains(founder.rank);
-    });
-    if (remaining >= min_ranks) continue;
-    return {ending.exit.code,
+  for (std::size_t index = 0; index < log.jobs().size(); ++index) {
+    const Job& stage = log.jobs()[index];
+    const auto is_member = std::not_fn(&wire::Member::is_vacancy);
+    const std::size_t members = std::ranges::count_if(stage.workers(), is_member);
+    if (members == 0 || members >= min_ranks || has_resumed_after(index, log)) continue;
+    const std::vector<Rank> leavers = early_leavers(stage);
+    int code = leavers.empty() ? 0 : EXIT_FAILURE;
+    for (const Ending& ending : endings) {
+      if (ending.stage != index) continue;
+      const wire::Member& worker = stage.workers()[ending.rank];
+      if (!worker.is_vacancy() || worker.generation != ending.generation) continue;
+      if (ending.told_to_end != 0) code = 128 + ending.told_to_end;
+      if (!ending.exit.ok()) code = ending.exit.code;
+    }
+    if (code == 0) continue;
+    return {code,
             fmt::format("the job ended with fewer ranks than the {} of --min-ranks", min_ranks)};
+  }
+  return {};
+}
+
+/// A script that names its own stages may have had more of them to run.
+bool has_made_its_final_commit(const History& log, const Demands& demands) {
+  if (log.jobs().empty() || !log.jobs().back().is_done()) return false;
+  const bool is_one_run = log.jobs().size() == 1 || is_resume(log.jobs().size() - 1, log);
+  return is_one_run &&
+         (demands.must_be_joined || log.jobs().front().stage() == bootstrap::hash_of_stage(""));
+}
+
+/// A rank that obliges a signal with 0 has not done its work.
+JobStatus check_signals(std::span<const Ending> endings, const History& log,
+                        const Demands& demands) {
+  const auto was_cut_short = [&](const Ending& ending) {
+    return ending.exit.ok() && ending.told_to_end != 0 && !is_made_up_for(ending, log);
+  };
+  const auto first = std::ranges::find_if(endings, was_cut_short);
+  const int signal = first != endings.end() ? first->told_to_end : demands.signal;
+  if (signal == 0 || has_made_its_final_commit(log, demands)) return {};
+  const Exit exit{128 + signal, signal};
+  return {exit.code, fmt::format("the job {}, so its work may be missing", exit.describe())};
+}
+
+/// Whether the failure of a program counts, although its script went on to another.
+bool is_missed(const bootstrap::Notes::Failure& failure, Rank rank, const History& log) {
+  const bool has_crashed = failure.status == 0;
+  for (const Job& stage : log.jobs()) {
+    if (rank >= stage.size()) continue;
+    wire::Member process = stage.founders()[rank];
+    for (const membership::Change& change : stage.changes_since(0)) {
+      if (change.come.life == failure.life) process = change.come;
+    }
+    if (process.life != failure.life) continue;
+    if (went_on_without({.rank = rank, .generation = process.generation}, stage)) return false;
+    if (stage.roster()[rank].generation > process.generation) return stage.is_past_its_work();
+    // Only a stage with views says that it had work to finish. Otherwise a status may be an answer.
+    return has_crashed || !stage.workers().empty();
+  }
+  return has_crashed;
+}
+
+JobStatus check_earlier_programs(std::span<const Ending> endings, const History& log) {
+  for (const Ending& ending : endings) {
+    for (const bootstrap::Notes::Failure& failure : ending.notes.earlier) {
+      if (!ending.exit.ok() || !is_missed(failure, ending.rank, log)) continue;
+      return {std::max(static_cast<int>(failure.status), EXIT_FAILURE),
+              fmt::format("the script of rank {} went on after a program had failed, so its work "
+                          "may be missing",
+                          ending.rank)};
+    }
   }
   return {};
 }
@@ -129,11 +190,27 @@ void Ending::locate_in(const History& log) {
   }
 }
 
+std::vector<Rank> early_leavers(const Job& stage) {
+  std::vector<Rank> leavers;
+  for (Rank rank = 0; rank < stage.workers().size(); ++rank) {
+    const wire::Member& worker = stage.workers()[rank];
+    const wire::Member& last = stage.roster()[rank];
+    if (worker.is_vacancy() && !last.is_vacancy() && last.generation == worker.generation &&
+        !stage.has_dismissed(last.life))
+      leavers.push_back(rank);
+  }
+  return leavers;
+}
+
+bool is_resume(std::size_t stage, const History& log) {
+  const std::string name = stage_of_resume(static_cast<unsigned>(stage));
+  return log.jobs()[stage].stage() == bootstrap::hash_of_stage(name);
+}
+
 bool may_be_part_of_a_script(const Job& stage, const History& log) {
   // The name of a resume is the launcher's, and says nothing of a script.
-  const auto resumes = static_cast<unsigned>(log.jobs().size() - 1);
-  const bool is_resume = stage.stage() == bootstrap::hash_of_stage(stage_of_resume(resumes));
-  const Job& named = is_resume ? log.jobs().front() : stage;
+  const bool is_named_here = &stage == &log.jobs().back() && is_resume(log.jobs().size() - 1, log);
+  const Job& named = is_named_here ? log.jobs().front() : stage;
   return named.stage() != bootstrap::hash_of_stage("") || stage.size() == 1;
 }
 
@@ -152,6 +229,9 @@ JobStatus status_of(std::span<const Ending> endings, const History& log, const D
   for (const Ending& ending : endings) {
     if (ending.notes.has(Note::aborted)) return {std::max(ending.exit.code, EXIT_FAILURE)};
   }
+  JobStatus size = check_size(endings, log, demands.min_ranks);
+  // The launcher has then ended any ranks for that.
+  if (size.code != 0 && demands.signal == 0) return size;
   for (const Ending& ending : endings) {
     if (!ending.exit.ok() && ending.remedy == Remedy::none) return {ending.exit.code};
   }
@@ -162,8 +242,9 @@ JobStatus status_of(std::span<const Ending> endings, const History& log, const D
                         "missing",
                         ending.rank)};
   }
-  if (demands.was_cut_short) {
-    return {128 + SIGTERM, "the job was ended for its hosts' notices, so its work may be missing"};
+  for (const JobStatus& status :
+       {check_signals(endings, log, demands), check_earlier_programs(endings, log), size}) {
+    if (status.code != 0) return status;
   }
   const auto has_joined = [](const Ending& ending) { return ending.notes.has(Note::joined); };
   const bool has_no_job = log.jobs().empty() && std::ranges::none_of(endings, has_joined);
@@ -173,7 +254,7 @@ JobStatus status_of(std::span<const Ending> endings, const History& log, const D
             "environment, have it pass on the LANDFALL_ variables. If the program is of another "
             "release than this command, rebuild it"};
   }
-  return check_size(endings, log, demands.min_ranks);
+  return {};
 }
 
 }  // namespace landfall::launch

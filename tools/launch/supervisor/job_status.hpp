@@ -19,8 +19,7 @@ namespace landfall::launch {
 struct Demands {
   Rank min_ranks = 0;
   bool must_be_joined = false;  ///< The ranks are known to run a program that uses Landfall.
-  /// The launcher has ended the job unasked. A rank that obliges with 0 has not done its work.
-  bool was_cut_short = false;
+  int signal = 0;               ///< By which the launcher has ended the job.
 };
 
 struct JobStatus {
@@ -34,6 +33,12 @@ JobStatus status_of(std::span<const Ending> endings, const membership::History& 
 
 /// Whether no remedy can make up for this failure, so that no process should be started for it.
 bool is_beyond_remedy(const Ending& ending, const membership::History& log);
+
+/// The ranks that have closed their nodes, and that the others have then begun a view without.
+std::vector<Rank> early_leavers(const membership::Job& stage);
+
+/// Whether the launcher has begun that stage, to go on with the one before it.
+bool is_resume(std::size_t stage, const membership::History& log);
 
 /// A script names its stages, and may have more to do after each. That of a single rank need not
 /// name them.

@@ -54,13 +54,17 @@ int Supervisor::run() {
   }
   remember();
   if (pool_ != nullptr) pool_->close();
-  demands_.was_cut_short = was_cut_short();
+  // A signal for all of the job's processes may have reached the ranks first.
+  deadline_.reset();
+  see_to_deadlines(Clock::now());
+  const bool is_closing = pool_ != nullptr && pool_->is_closing();
+  demands_.signal = interrupted_by_ == 0 && is_closing ? SIGTERM : interrupted_by_;
   const JobStatus status = status_of(endings_, history(), demands_);
   if (!status.reason.empty()) say(status.reason);
   if (failures_ > failures_named) {
     say(fmt::format("{} more ranks failed", failures_ - failures_named));
   }
-  return status.code == 0 && !has_started_all_ ? 128 + interrupted_by_ : status.code;
+  return status.code;
 }
 
 void Supervisor::each_page(auto visit) {
@@ -101,12 +105,6 @@ void Supervisor::remember() {
 }
 
 bool Supervisor::is_recovering() const { return phase_ == Phase::running && interrupted_by_ == 0; }
-
-/// An agent may pass its signal on before the supervisor does.
-bool Supervisor::was_cut_short() const {
-  if (pool_ == nullptr || !pool_->is_closing()) return false;
-  return interrupted_by_ != 0 || log_->job() == nullptr || !log_->job()->is_done();
-}
 
 void Supervisor::look_at(Pool& pool) {
   for (const Rank rank : pool.look(*log_, {live_, left_out_, is_recovering()})) {

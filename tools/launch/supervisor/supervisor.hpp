@@ -72,7 +72,6 @@ class Supervisor {
   void each_page(auto visit);
   void remember();
   [[nodiscard]] bool is_recovering() const;
-  [[nodiscard]] bool was_cut_short() const;
   void look_at(Pool& pool);
   [[nodiscard]] std::optional<wire::Member> predecessor_of(Rank rank) const;
   bool start_ranks();
@@ -97,6 +96,7 @@ class Supervisor {
   void collect_exits();
   [[nodiscard]] bool is_shut_out(Rank rank) const;
   void end_latecomers();
+  void look_at_leavers();
   void look_for_abort(const std::vector<Ending>& ended);
   void add_the_retired(std::vector<Ending>& ended);
   [[nodiscard]] std::optional<Cause> find_removal(Rank rank) const;
@@ -131,6 +131,8 @@ class Supervisor {
   Rank founders_;
   std::function<void(const membership::Roster&)> on_roster_;
   std::pair<const membership::Job*, std::uint64_t> told_roster_;
+  /// The view and the count of endings at the last `look_at_leavers`.
+  std::pair<std::uint64_t, std::size_t> leavers_seen_at_;
   std::function<bool(Notebook)> save_;
   Recovery recovery_;
   Demands demands_;
@@ -142,6 +144,8 @@ class Supervisor {
   unsigned resumes_ = 0;
   bool has_paid_for_these_ = false;
   std::optional<Clock::time_point> waits_since_;
+  std::optional<Clock::time_point> short_since_;     ///< No start has succeeded since.
+  std::optional<Clock::time_point> deserted_since_;  ///< Only latecomers are left since.
   std::set<Rank> live_;
   std::set<Rank> left_out_;
   std::map<Rank, Clock::time_point> leaving_since_;

@@ -20,6 +20,8 @@ constexpr auto time_to_exit_as_planned = 1s;
 /// A job that is ending waits so long for a job folder that does not answer.
 constexpr auto time_for_the_log = 3s;
 constexpr auto time_to_end_together = 500ms;
+/// To answer, once the job waits for nothing else.
+constexpr auto time_for_a_host = 5s;
 
 }  // namespace
 
@@ -118,6 +120,7 @@ void Supervisor::collect_exits() {
   if (on_roster_ && (pool_ == nullptr || !pool_->owes_a_handover(*log_->job())) &&
       std::exchange(told_roster_, roster) != roster && !live_.empty())
     on_roster_(log_->job()->roster());
+  look_at_leavers();
   end_latecomers();
 }
 
@@ -129,16 +132,49 @@ bool Supervisor::is_shut_out(Rank rank) const {
          !log_->is_retired_by_others(rank);
 }
 
-/// Once the members of the last view have exited, a restarted rank has no job left to join.
+/// Once the members of the last view have exited, a restarted rank has no job left to join. Its
+/// script may still have work of its own, but only on a host that answers.
 void Supervisor::end_latecomers() {
-  if (may_be_part_of_a_script(*log_->job(), history()) ||
-      !std::ranges::all_of(live_, [this](Rank rank) { return is_shut_out(rank); })) {
-    return;
-  }
+  if (!std::ranges::all_of(live_, [this](Rank rank) { return is_shut_out(rank); }))
+    return deserted_since_.reset();
+  const bool has_scripts = may_be_part_of_a_script(*log_->job(), history());
+  if (!deserted_since_) deserted_since_ = Clock::now();
+  if (has_scripts && Clock::now() < *deserted_since_ + time_for_a_host) return;
   for (const Rank rank : std::set(live_)) {
+    if (has_scripts && ranks_.may_have_begun(rank)) continue;
     say(fmt::format("the job has ended before rank {} could rejoin it", rank));
     leave_out(rank);
   }
+}
+
+/// An exit with 0 may be the end of the work. Only a view without the rank shows that it was not.
+void Supervisor::look_at_leavers() {
+  const membership::Job& job = *log_->job();
+  const std::pair now(job.view().number, endings_.size());
+  if (std::exchange(leavers_seen_at_, now) == now || job.is_past_its_work()) return;
+  std::map<Rank, Ending> leavers;
+  for (const Rank rank : early_leavers(job)) {
+    if (!live_.contains(rank) && !left_out_.contains(rank)) leavers[rank] = {rank};
+  }
+  for (const Ending& end : endings_) {
+    if (leavers.contains(end.rank)) leavers[end.rank] = end;
+  }
+  // One that has only obliged a signal is replaced, as if it had died of that.
+  for (auto& [rank, end] : leavers) {
+    if (!end.exit.ok() || end.told_to_end == 0 || !recovery_.replaces()) continue;
+    end.exit = {128 + end.told_to_end, end.told_to_end};
+    live_.insert(rank);
+    enter_in_log({end});
+    return handle_exit(end);
+  }
+  std::set<Rank> remaining = live_;
+  for (const wire::Member& worker : job.workers()) {
+    if (!worker.is_vacancy()) remaining.insert(worker.rank);
+  }
+  if (leavers.empty() || remaining.size() >= recovery_.min_ranks) return;
+  say(fmt::format("rank {} has exited with 0 while the others work on, and --min-ranks is {}",
+                  leavers.begin()->first, recovery_.min_ranks));
+  escalate();
 }
 
 /// A rank's note stands in for a log that it could not write.

@@ -8,6 +8,17 @@
 #include "launch/supervisor/supervisor.hpp"
 
 namespace landfall::launch {
+namespace {
+
+constexpr std::chrono::seconds longest_shortage{10};
+
+/// Whether it is for lack of processes, memory or descriptors, or the program is being written.
+bool may_pass(const std::system_error& error) {
+  constexpr std::array causes{EAGAIN, ENOMEM, ENFILE, EMFILE, ETXTBSY};
+  return std::ranges::count(causes, error.code().value()) > 0;
+}
+
+}  // namespace
 
 /// A process of a resume may end before it can say so.
 bool Supervisor::keeps_a_folder(const Ending& end) const {
@@ -54,18 +65,28 @@ void Supervisor::resume(std::vector<Ending>& ended) {
   for (const Rank rank : live_) stops_.forget(rank);
   if (pool_ != nullptr) pool_->drop_successors();
   ranks_.resume(++resumes_);
-  for (const Rank rank : live_) ranks_.restart(rank);
+  std::vector<Rank> unstarted;
+  for (const Rank rank : live_) {
+    if (!start_again(rank)) unstarted.push_back(rank);
+  }
+  for (const Rank rank : unstarted) handle_exit({rank, {cannot_start}});
 }
 
 /// False if the new process cannot start.
 bool Supervisor::start_again(Rank rank) {
   stops_.forget(rank);
-  try {
-    ranks_.restart(rank);
-    return true;
-  } catch (const std::system_error& error) {
-    say(error.what());
-    return false;
+  if (!short_since_) short_since_ = Clock::now();
+  for (;; see_to_deadlines(Clock::now() + log_period)) {
+    try {
+      ranks_.restart(rank);
+      short_since_.reset();
+      return true;
+    } catch (const std::system_error& error) {
+      if (may_pass(error) && is_recovering() && Clock::now() < *short_since_ + longest_shortage)
+        continue;
+      say(error.what());
+      return false;
+    }
   }
 }
 
@@ -143,10 +164,18 @@ Ending::Remedy Supervisor::recover_from(const Ending& end) {
   if (pool_ != nullptr && pool_->fall_back_on_slow_hosts(*log_, {live_, left_out_}) &&
       move(end, is_host_lost))
     return Remedy::restarted;
-  return is_host_lost && restart(end) ? Remedy::restarted : give_up(end);
+  if (is_host_lost && restart(end)) return Remedy::restarted;
+  // The work is done without it, and the others' scripts may be fetching the results.
+  if (job->is_done() && end.rank < job->workers().size() && job->workers()[end.rank].is_vacancy()) {
+    say(end.describe() + ", after the final commit");
+    leave_out(end.rank);
+    return Remedy::left_out;
+  }
+  return give_up(end);
 }
 
 void Supervisor::handle_exit(Ending end) {
+  end.note_signal(interrupted_by_);
   if (interrupted_by_ != 0 || phase_ > Phase::reporting) end.cause = Cause::launcher;
   if (!end.exit.ok() && is_recovering()) end.remedy = recover_from(end);
   endings_.push_back(end);
