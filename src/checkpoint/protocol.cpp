@@ -4,6 +4,7 @@
 
 #include "checkpoint/failure.hpp"
 #include "checkpoint/inventory.hpp"
+#include "checkpoint/own_output.hpp"
 #include "membership/removing_commit.hpp"
 #include "node/inner_posts.hpp"
 
@@ -512,7 +513,7 @@ void Protocol::finish() {
   require_restored();
   if (stage_ == Stage::outside)
     fail(ErrorCode::invalid_argument, "`finish` must come after `restore`");
-  group_->together([] {});  // Until a member has called, its results may not be safe.
+  group_->together(write_own_output);  // Until a member has called, its results may not be safe.
   if (background_) background_->stop();
   if (stage_ == Stage::open) {
     if (folder_) folder_->require_no_successor(*group_);

@@ -9,6 +9,7 @@
 #include <iostream>
 
 #include "cli/commands.hpp"
+#include "launch/base/printing.hpp"
 
 namespace landfall::cli {
 namespace {
@@ -73,11 +74,10 @@ int dispatch(int argc, char** argv) {
   return EXIT_SUCCESS;
 }
 
+/// A file server may report a full disk only at a sync.
 void require_all_written() {
-  for (std::FILE* const stream : {stdout, stderr}) {
-    if (std::fflush(stream) != 0 || std::ferror(stream) != 0)
-      throw std::runtime_error("not all of the output could be written");
-  }
+  if (std::fflush(stdout) != 0 || std::fflush(stderr) != 0 || !launch::is_all_written())
+    throw std::runtime_error("not all of the output could be written");
 }
 
 }  // namespace

@@ -14,6 +14,7 @@
 #include "cli/job_argument.hpp"
 #include "cli/last_copies.hpp"
 #include "launch/base/shared_copy.hpp"
+#include "launch/output/gate_line.hpp"
 #include "launch/process/job_id.hpp"
 #include "launch/process/system.hpp"
 #include "membership/abort.hpp"
@@ -314,9 +315,10 @@ void add_keeper_command(CLI::App& app) {
   const auto shared_copy = std::make_shared<std::string>();
   command->add_option("--shared-copy", *shared_copy)->group("");
   command->callback([=] {
-    keep(*job_dir,
-         {*port, std::chrono::seconds(*wait), ignores->empty(), !of_launcher->empty(), *min_ranks},
-         *shared_copy);
+    membership::KeeperSettings settings{*port, std::chrono::seconds(*wait), ignores->empty(),
+                                        !of_launcher->empty(), *min_ranks};
+    if (settings.is_launchers) settings.may_finish = launch::gate_of_launcher();
+    keep(*job_dir, settings, *shared_copy);
   });
 }
 

@@ -1,12 +1,10 @@
 #include "cli/replay_report.hpp"
 
-#include <unistd.h>
-
 #include <cstdio>
 #include <fstream>
 
-#include "bootstrap/background.hpp"
-#include "launch/output/output_relay.hpp"
+#include "launch/base/finish_gate.hpp"
+#include "launch/base/printing.hpp"
 #include "launch/process/system.hpp"
 
 namespace landfall::cli {
@@ -15,35 +13,35 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds look_period{20};
-constexpr std::chrono::seconds time_for_a_receipt{10};
+
+/// Any other pipe or terminal may lead to srun, mpirun or a filter, which give no proof.
+bool is_output_checked() {
+  std::error_code is_another;
+  return launch::prints_to_its_launcher() || fs::is_regular_file("/dev/stdout", is_another) ||
+         fs::read_symlink("/proc/self/fd/1", is_another) == "/dev/null";
+}
 
 }  // namespace
 
 void print_report(const std::string& text) {
   launch::print_whole(stdout, text);
-  if (!launch::is_all_written(stdout))
+  if (!launch::sync_stream(stdout).is_written)
     throw std::system_error(errno, std::generic_category(), "cannot print the report");
 }
 
 void secure_report(const std::string& text, const fs::path& folder) {
-  using launch::receipt::Answer;
-  const Answer answer = launch::receipt::await(time_for_a_receipt);
-  if (answer == Answer::refused) throw std::runtime_error("the launcher cannot print the report");
-  if (answer == Answer::written) return;
+  if (is_output_checked()) return;
   const fs::path path = folder / "replay-report";
   fs::create_directories(folder);
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "ae"),
                                                              std::fclose);
   if (!file || std::fputs(text.c_str(), file.get()) < 0 || std::fflush(file.get()) != 0 ||
-      !launch::is_all_written(file.get())) {
+      !launch::sync_file(::fileno(file.get())) || !launch::sync_names_in(folder)) {
     throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
   }
-  // On another thread, since the errors may be held up like the report.
-  bootstrap::in_background("warn", {}, [path] {
-    const std::string line = "replay: the launcher has not confirmed the report, so a copy is in " +
-                             path.string() + '\n';
-    std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
-  }).wait_for(std::chrono::seconds(1));
+  launch::print_whole(stderr,
+                      "replay: nothing confirms that the report is written, so a copy is in " +
+                          path.string() + '\n');
 }
 
 void hand_over_report(const fs::path& outbox, const std::string& text) {

@@ -11,8 +11,8 @@ namespace landfall::cli {
 
 /// To standard output, and on to the disk if that is a file. Throws if it cannot.
 void print_report(const std::string& text);
-/// After that, for a rank of `landfall run`: throws if the launcher cannot print it either. If the
-/// launcher does not say, as when nobody reads its output, this leaves a copy in `folder`.
+/// After that, for a rank: leaves a copy in `folder`, unless the report is on a disk already, or
+/// the launcher holds `finish` back until it is.
 void secure_report(const std::string& text, const std::filesystem::path& folder);
 
 /// For a local rank. Has the `ReportPrinter` of `outbox` do the same, and waits for that.

@@ -11,6 +11,7 @@
 #include "launch/commands/local_job.hpp"
 #include "launch/commands/remote_job.hpp"
 #include "launch/commands/task_job.hpp"
+#include "launch/output/output_folder.hpp"
 #include "launch/process/job_id.hpp"
 #include "launch/shaping/link_rate.hpp"
 #include "launch/shaping/path_options.hpp"
@@ -82,6 +83,7 @@ int run(const RunArguments& given) {
   RunArguments arguments = given;
   if (!arguments.hosts_file && arguments.ranks == 0) throw CLI::RequiredError("-n");
   if (!arguments.detached_in.empty()) {
+    launch::tie_streams_to(arguments.detached_in, /*term=*/1);
     arguments.job_dir = launch::job_dir_in(arguments.detached_in);
     if (arguments.hosts_file) arguments.hosts_file = launch::hosts_file_in(arguments.detached_in);
   } else if (arguments.detach) {

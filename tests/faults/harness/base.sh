@@ -67,9 +67,10 @@ first() { grep -E -- "$2" "$1" | head -n 1 | without_rank; }
 last() { grep -E -- "$2" "$1" | tail -n 1 | without_rank; }
 
 # steps MODULE...: runs the Python on standard input, with all names of those modules, to its verdict.
+steps_run_by=()
 steps() {
   { printf 'from %s import *\n' verdicts "$@"; cat; } >steps.py
-  PYTHONPATH=$faults python3 -B -u steps.py
+  PYTHONPATH=$faults "${steps_run_by[@]}" python3 -B -u steps.py
   case $? in
     40) exit 0 ;;
     41) exit 1 ;;

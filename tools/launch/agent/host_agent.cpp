@@ -71,6 +71,9 @@ bool Agent::is_done() const {
   if (status_) return link_.is_all_confirmed() || !link_.is_open() || silence_ > longest_lull;
   if (leaves_for_ == 0 || !ranks_.is_empty()) return false;
   if (!succession_) return link_.is_all_confirmed() || !is_welcome_;
+  if (awaits_its_output_ && leaving_for_ < time_to_drain_itself &&
+      (ranks_.holds_output() || copy_.is_needed()))
+    return false;
   const auto has_me = [this](const Voters& voters) {
     return voters.contains(setup_.place) && voters.at(setup_.place).life == hello_.life;
   };

@@ -128,6 +128,7 @@ class Agent {
   bool has_had_a_rank_ = false;
   bool is_supervisors_parent_ = false;
   bool has_resigned_ = false;
+  bool awaits_its_output_ = true;  ///< Until a second signal.
   Clock::duration leaving_for_{};
   bool must_search_ = false;
   unsigned searches_ = 0;

@@ -12,10 +12,10 @@
 #include "bootstrap/environment.hpp"
 #include "bootstrap/notes.hpp"
 #include "bootstrap/work_file.hpp"
+#include "launch/base/finish_gate.hpp"
 #include "launch/base/printing.hpp"
 #include "launch/base/ranks.hpp"
 #include "launch/output/lines.hpp"
-#include "launch/output/receipt.hpp"
 #include "launch/process/signal_queue.hpp"
 
 namespace landfall::launch {
@@ -82,7 +82,6 @@ void HostRanks::obey(const Message& order) {
   const auto found = children_.find(order.rank);
   if (found == children_.end() || found->second.number != order.process) return;
   if (order.kind == Kind::kill) return kill(order.rank);
-  if (order.kind == Kind::receipt) receipt::give(file_of(order.rank, "notes"), order.number != 0);
   if (order.kind == Kind::room)
     found->second.streams.at(order.stream).room += static_cast<std::int64_t>(order.number);
 }
@@ -95,6 +94,8 @@ Environment HostRanks::variables_of(Rank rank, const Child& child) const {
   if (child.number > 1 || child.order.is_successor) variables["LANDFALL_RESTARTED"] = "1";
   if (child.order.is_successor) variables[bootstrap::successor_variable] = "1";
   if (child.resumes > 0) variables["LANDFALL_STAGE"] = stage_of_resume(child.resumes);
+  if (struct stat pipe{}; ::fstat(child.streams[0].pipe.get(), &pipe) == 0)
+    variables[output_variable] = name_of_pipe(pipe);
   if (setup_.is_task) return variables;
   variables["LANDFALL_JOB_ID"] = setup_.id_of_ranks();
   variables["LANDFALL_LAUNCH"] = fmt::format("{:016x}", setup_.launch);
@@ -132,7 +133,7 @@ void HostRanks::start(const Message& order) {
   }
 }
 
-std::array<os::Descriptor, 2> HostRanks::open_streams(Rank rank, Child& child) const {
+std::array<os::Descriptor, 2> HostRanks::open_streams(Child& child) const {
   std::array<os::Descriptor, 2> childs_ends;
   for (std::size_t stream = 0; stream < childs_ends.size(); ++stream) {
     Pipe pipe = Pipe::open();
@@ -141,19 +142,12 @@ std::array<os::Descriptor, 2> HostRanks::open_streams(Rank rank, Child& child) c
     child.streams.at(stream).pipe = std::move(pipe.reading);
     childs_ends.at(stream) = std::move(pipe.writing);
   }
-  // By this, a rank that wants a receipt tells that its output leads here.
-  std::error_code lacks_proc;
-  const fs::path own = "/proc" / fs::read_symlink("/proc/self", lacks_proc);
-  fs::create_symlink(own / "fd" / std::to_string(child.streams[0].pipe.get()),
-                     file_of(rank, "out"));
   return childs_ends;
 }
 
 void HostRanks::spawn(Rank rank, Child& child) {
-  for (const char* ending : {"notes", "notes.stage", "out", "work"})
-    fs::remove(file_of(rank, ending));
-  const auto childs_ends =
-      setup_.is_task ? std::array<os::Descriptor, 2>{} : open_streams(rank, child);
+  for (const char* ending : {"notes", "notes.stage", "work"}) fs::remove(file_of(rank, ending));
+  const auto childs_ends = open_streams(child);
   child.process.emplace(ProcessSpec{.command = setup_.command,
                                     .environment = variables_of(rank, child),
                                     .input = setup_.is_task ? STDIN_FILENO : -1,

@@ -38,6 +38,8 @@ class HostRanks {
   /// Whether there are any, in a job whose program has said on some host that it can be drained.
   [[nodiscard]] bool may_be_drained();
   [[nodiscard]] bool is_empty() const { return children_.empty(); }
+  /// Whether it has lines that no supervisor has confirmed.
+  [[nodiscard]] bool holds_output() const { return !unprinted_.empty(); }
 
  private:
   struct Stream {
@@ -69,7 +71,7 @@ class HostRanks {
   void send_output(const Message& output);
   void note_printed(const Message& room);
   /// Returns the ends for the process.
-  std::array<os::Descriptor, 2> open_streams(Rank rank, Child& child) const;
+  std::array<os::Descriptor, 2> open_streams(Child& child) const;
   void spawn(Rank rank, Child& child);
   [[nodiscard]] Environment variables_of(Rank rank, const Child& child) const;
   /// With `takes_all`, it ignores the room, and so sends all that is in the pipes.

@@ -22,6 +22,10 @@ RankSet::RankSet(Rank size, Output output, const Guardian& guardian)
     for (LabelledPipe& pipe : slots_[rank].pipes) pipes.push_back(&pipe);
   }
   relay_.emplace(pipes, guardian.scratch());
+  std::vector<LabelledPipe> opened;
+  opened.reserve(pipes.size());
+  for (const LabelledPipe* const pipe : pipes) opened.push_back(*pipe);
+  gate_ = std::make_shared<LocalGate>(std::move(opened));
 }
 
 // All at once, so that no rank lives to report the loss of another.
@@ -36,11 +40,13 @@ void RankSet::restart(Rank rank) {
   Slot& slot = slots_.at(rank);
   if (slot.process) {
     slot.process.reset();
-    for (const LabelledPipe& pipe : slot.pipes) pipe.seams->add(pipe.path);
+    for (const LabelledPipe& pipe : slot.pipes) pipe.progress->add_seam(pipe.path);
   }
   if (std::exchange(slot.has_run, true)) slot.spec.environment.emplace("LANDFALL_RESTARTED", "1");
   slot.spec.environment[bootstrap::notes_variable] = notes_file(rank);
   std::filesystem::remove(notes_file(rank));
+  if (struct stat pipe{}; relay_ && ::stat(slot.pipes[0].path.c_str(), &pipe) == 0)
+    slot.spec.environment[output_variable] = name_of_pipe(pipe);
   slot.stop_watch = {};
   slot.notes = {};
   slot.process = std::make_unique<Process>(
@@ -69,11 +75,6 @@ Process& RankSet::process(Rank rank) const {
 }
 
 std::optional<Ending> RankSet::ending_of(Rank rank) {
-  using enum receipt::Answer;
-  for (const LabelledPipe& pipe : slots_.at(rank).pipes) {
-    if (const receipt::Answer answer = pipe.answer->exchange(none); answer != none)
-      receipt::give(notes_file(rank), answer == written);
-  }
   const std::optional<Exit> exit = process(rank).wait_for({});
   if (!exit) return std::nullopt;
   return Ending::of_child(rank, process(rank).pid(), *exit,
@@ -96,6 +97,12 @@ void RankSet::pass_on(int signal_number, bool /*ends_the_job*/) {
   for (const Slot& slot : slots_) {
     if (slot.process) slot.process->signal(signal_number);
   }
+}
+
+membership::MayFinish RankSet::finish_gate() {
+  return [gate = gate_](const membership::Job& stage) {
+    return gate->may_finish(FinishingView::of(stage));
+  };
 }
 
 std::filesystem::path RankSet::file(Rank rank, const char* stream) const {

@@ -11,7 +11,7 @@
 #include "landfall/types.hpp"
 #include "launch/base/output.hpp"
 #include "launch/base/ranks.hpp"
-#include "launch/output/output_relay.hpp"
+#include "launch/output/local_gate.hpp"
 #include "launch/process/guardian.hpp"
 #include "launch/process/notes_file.hpp"
 #include "launch/process/process.hpp"
@@ -41,11 +41,13 @@ class RankSet final : public Ranks {
   /// Throws for a rank that was never started.
   [[nodiscard]] Process& process(Rank rank) const;
 
-  /// It also passes on any receipt that the process waits for.
   std::optional<Ending> ending_of(Rank rank) override;
   std::optional<std::chrono::milliseconds> stop_of(Rank rank) override;
   void kill(Rank rank) override;
   void pass_on(int signal_number, bool ends_the_job) override;
+  membership::MayFinish finish_gate() override;
+  [[nodiscard]] bool has_refused_to_finish() const override { return gate_->has_refused(); }
+  [[nodiscard]] const std::shared_ptr<LocalGate>& gate() const { return gate_; }
 
   /// Empty under `Output::inherited`.
   [[nodiscard]] std::filesystem::path output_file(Rank rank) const { return file(rank, "out"); }
@@ -67,6 +69,7 @@ class RankSet final : public Ranks {
   Output output_;
   const Guardian& guardian_;
   std::optional<OutputRelay> relay_;
+  std::shared_ptr<LocalGate> gate_ = std::make_shared<LocalGate>(std::vector<LabelledPipe>{});
   std::vector<Slot> slots_;  // Destroyed first, so that the relay gets their last output.
   std::vector<std::unique_ptr<Process>> set_aside_;
 };

@@ -6,6 +6,7 @@
 
 #include "bootstrap/launched.hpp"
 #include "launch/base/ending.hpp"
+#include "membership/arbiter.hpp"
 
 namespace landfall::launch {
 
@@ -32,6 +33,12 @@ class Ranks {
   virtual void kill(Rank rank) = 0;
   /// To every rank. `ends_the_job` says that none need start any more.
   virtual void pass_on(int signal_number, bool ends_the_job) = 0;
+
+  /// For the keeper, which asks until it says yes: whether all that the ranks had printed when it
+  /// first asked is safe. See launch/base/finish_gate.hpp.
+  virtual membership::MayFinish finish_gate() = 0;
+  /// Whether that will never say yes, since output has been lost. The job must then end, with 1.
+  [[nodiscard]] virtual bool has_refused_to_finish() const = 0;
 
   // The rest concerns other hosts.
 

@@ -47,6 +47,7 @@ void print_into_the_folder(const AgentSetup& setup, std::uint32_t term) try {
     checked(::dup2(file.get(), stream == 0 ? STDOUT_FILENO : STDERR_FILENO),
             ("open " + path).c_str());
   }
+  tie_streams_to(setup.job_dir, term);
 } catch (const std::exception&) {
   const os::Descriptor full(::open("/dev/full", O_WRONLY | O_CLOEXEC));
   for (const int stream : {STDOUT_FILENO, STDERR_FILENO})
@@ -111,16 +112,12 @@ int serve_as_supervisor() {
   const bootstrap::PrivateFolder scratch(guardian.scratch());
   scratch.write("secret", setup.secret, bootstrap::Flush::no);
   const Recovery& recovery = charter.recovery;
+  membership::KeeperSettings settings = keeper_settings_for(ranks, recovery, is_successor);
+  settings.port = setup.keeper_port;
+  settings.identity = setup.launch;
   const auto log =
       start_keeper({.secret_file = scratch.path() + "/secret", .job_id = setup.id_of_ranks()},
-                   {.port = setup.keeper_port,
-                    .replacement_time = recovery.replacement_time(is_successor),
-                    .is_launchers = true,
-                    .min_ranks = recovery.min_ranks,
-                    .may_finish = std::bind_front(&RemoteRanks::may_finish, &ranks),
-                    .identity = setup.launch,
-                    .is_successor = is_successor},
-                   storage);
+                   settings, storage);
   const std::string keeper = address_of(office.host, log->port());
   folder->name_job(keeper, setup.id_of_ranks());
   ranks.name_keeper(keeper);

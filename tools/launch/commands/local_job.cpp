@@ -7,6 +7,7 @@
 
 #include "bootstrap/environment.hpp"
 #include "launch/agent/rank_set.hpp"
+#include "launch/output/gate_line.hpp"
 #include "launch/process/cores.hpp"
 #include "launch/process/job_id.hpp"
 #include "launch/shaping/star.hpp"
@@ -45,6 +46,7 @@ struct LocalJob::State {
   // Ranks drop the blanks around a variable, such as a script's carriage return.
   Guardian guardian{bootstrap::trim(spec.job_dir.native())};
   std::unique_ptr<Star> star = star_for(spec, guardian);
+  std::optional<GateServer> gate_server;
   std::optional<LaunchLog> log;
   RankSet ranks{spec.ranks, spec.output, guardian};
 };
@@ -98,11 +100,10 @@ void LocalJob::start_keeper(const std::string& landfall_command, const Recovery&
                                 .secret_file = variable("LANDFALL_SECRET_FILE"),
                                 .job_id = state_->id,
                                 .interface = interface()},
-                        membership::KeeperSettings{.replacement_time = recovery.replacement_time(),
-                                                   .is_launchers = true,
-                                                   .min_ranks = recovery.min_ranks});
+                        keeper_settings_for(state_->ranks, recovery));
     return;
   }
+  const GateServer& server = state_->gate_server.emplace(state_->ranks.gate());
   const std::string copy = state_->guardian.scratch();
   state_->log.emplace(
       Options{.job_dir = job_dir(), .job_id = state_->id},
@@ -112,6 +113,7 @@ void LocalJob::start_keeper(const std::string& landfall_command, const Recovery&
                        fmt::format("--min-ranks={}", recovery.min_ranks),
                        fmt::format("--await-restarts={}", recovery.replacement_time().count())}),
                   .environment = {{"LANDFALL_INTERFACE", interface()}},
+                  .input = server.keepers_end(),
                   .output = "/dev/null",
                   .errors = "/dev/null",
                   .registry = state_->guardian.registry()},

@@ -188,12 +188,9 @@ int supervise_agents(const RemoteJobSpec& spec, Layout layout, unsigned fan_out)
   const auto pool = std::make_shared<Pool>(ranks, recovery, founders);
   ranks.on_request = std::bind_front(&Pool::answer, pool);
   RemoteFolder folder(guardian.job_dir(), ranks.slots(), ranks.agents().setup());
-  LaunchLog log({.secret_file = folder.secret_file(), .job_id = id},
-                {.port = spec.keeper_port,
-                 .replacement_time = recovery.replacement_time(),
-                 .is_launchers = true,
-                 .min_ranks = recovery.min_ranks,
-                 .may_finish = std::bind_front(&RemoteRanks::may_finish, &ranks)});
+  membership::KeeperSettings settings = keeper_settings_for(ranks, recovery);
+  settings.port = spec.keeper_port;
+  LaunchLog log({.secret_file = folder.secret_file(), .job_id = id}, settings);
   folder.name_job(log.address(), id);
   // Without a recovery the log only makes errors prompt, so ranks need not be able to call here.
   ranks.agents().begin(

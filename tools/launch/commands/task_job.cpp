@@ -39,6 +39,25 @@ Rank tasks_of(const TaskJobSpec& spec) {
 /// It stands in for the hosts file.
 std::string layout_of(Rank tasks) { return fmt::format("{} tasks", tasks); }
 
+/// The ranks' output does not pass through srun, which may drop it without a word.
+void print_as_srun_would(RemoteOutput& output, const Command& step, Rank tasks) {
+  const auto is_given = [&](std::string_view letter, std::string_view name) {
+    const auto end = std::ranges::find(step, "agent");
+    return std::any_of(step.begin(), end, [&](const std::string& word) {
+      return word.starts_with(letter) || word.starts_with(name);
+    });
+  };
+  const bool has_labels = is_given("-l", "--label") || !variable("SLURM_LABELIO").empty();
+  output.label_of = [has_labels, width = std::to_string(tasks - 1).size()](Rank, Place task) {
+    return has_labels ? fmt::format("{:>{}}: ", task, width) : "";
+  };
+  if (is_given("-o", "--output") || is_given("-e", "--error")) {
+    output.say(
+        "the ranks' output appears here, and not where srun's --output and --error say: give "
+        "those to sbatch, or redirect it in the ranks' command");
+  }
+}
+
 }  // namespace
 
 int supervise_tasks(const TaskJobSpec& spec) {
@@ -78,12 +97,13 @@ int supervise_tasks(const TaskJobSpec& spec) {
   setup.launch = bootstrap::random_value<std::uint64_t>() | 1;
   setup.is_task = true;
   RemoteRanks ranks({setup, tasks, 0, guardian.registry()}, berths, spares);
+  print_as_srun_would(ranks.output(), spec.step, tasks);
   bootstrap::PrivateFolder(folder).write(setup_name, ranks.agents().setup().encode());
   LaunchLog log({.job_dir = folder,
                  .secret_file = variable("LANDFALL_SECRET_FILE"),
                  .job_id = id,
                  .interface = variable("LANDFALL_INTERFACE")},
-                {.replacement_time = recovery.replacement_time(), .is_launchers = true});
+                keeper_settings_for(ranks, recovery));
   // Slurm's warnings must not end the wait for the step, after the supervisor has stopped catching
   // them. No child inherits this.
   for (const int number : slurms_warnings()) std::signal(number, SIG_IGN);

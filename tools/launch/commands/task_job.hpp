@@ -6,7 +6,7 @@
 #include "launch/process/command.hpp"
 
 // A job whose agents are the tasks of a Slurm step, one for each rank or spare. Its ranks meet in a
-// shared job folder. Slurm gives them their cores and their signals, and takes their output.
+// shared job folder. Slurm gives them their cores and their signals.
 namespace landfall::launch {
 
 struct TaskJobSpec {

@@ -41,7 +41,7 @@ struct AgentSetup {
   std::string doomed_boot;
   /// Whether its standard streams lead to the supervisor.
   bool is_direct = false;
-  /// A task of Slurm has one rank at a time, which shares its streams and gets the same signals.
+  /// A task of Slurm has one rank at a time, which shares its input and gets the same signals.
   /// That finds its job by `variables` alone.
   bool is_task = false;
 

@@ -8,6 +8,7 @@
 #include <array>
 #include <optional>
 
+#include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
 #include "launch/process/system.hpp"
 #include "wire/layout.hpp"
@@ -24,19 +25,22 @@ struct Header {
   std::uint64_t received;
   std::uint64_t number;
   std::uint64_t text_bytes;
+  std::uint64_t author;
   Message::Kind kind;
   Rank rank;
   std::uint32_t process;
   std::uint32_t stream;
 };
 
-std::optional<Message> decode(std::string_view line) {
+/// Empty for a line of this `reader`'s own, as a terminal on the way may echo.
+std::optional<Message> decode(std::string_view line, std::uint64_t reader) {
   std::string bytes;
   line = bootstrap::trim(line);
   if (!absl::Base64Unescape({line.data(), line.size()}, &bytes) || bytes.size() < sizeof(Header))
     return std::nullopt;
   const auto header = wire::load<Header>(std::as_bytes(std::span(bytes)));
-  if (header.text_bytes != bytes.size() - sizeof header) return std::nullopt;
+  if (header.text_bytes != bytes.size() - sizeof header || header.author == reader)
+    return std::nullopt;
   return Message{header.kind,   header.rank,    header.process,
                  header.stream, header.number,  bytes.substr(sizeof header),
                  header.sent,   header.received};
@@ -64,15 +68,17 @@ std::vector<std::uint64_t> Poller::take() const {
 }
 
 Carrier::Carrier(os::Descriptor input, os::Descriptor output)
-    : input_(std::move(input)), output_(std::move(output)) {
+    : input_(std::move(input)),
+      output_(std::move(output)),
+      author_(bootstrap::random_value<std::uint64_t>() | 1) {
   stop_waiting(input_);
   stop_waiting(output_);
 }
 
-std::string Carrier::line_of(const Message& message) {
+std::string Carrier::line_of(const Message& message, std::uint64_t author) {
   std::string bytes;
   wire::append(bytes, wire::bytes_of(Header{message.sent, message.received, message.number,
-                                            message.text.size(), message.kind, message.rank,
+                                            message.text.size(), author, message.kind, message.rank,
                                             message.process, message.stream}));
   return std::string(line_start) + absl::Base64Escape(bytes + message.text) + '\n';
 }
@@ -84,7 +90,7 @@ void Carrier::watch(const Poller& poller, std::uint64_t key) const {
 
 void Carrier::send(const Message& message) {
   if (is_closed()) return;
-  unsent_ += line_of(message);
+  unsent_ += line_of(message, author_);
   write();
 }
 
@@ -124,7 +130,8 @@ std::size_t Carrier::work(const std::function<void(const Message&)>& on_message,
       const std::size_t at = line.find(line_start);
       if (on_text && at > 0) on_text(line.substr(0, at));
       if (at == std::string_view::npos) continue;
-      if (const auto message = decode(line.substr(at + line_start.size()))) on_message(*message);
+      if (const auto message = decode(line.substr(at + line_start.size()), author_))
+        on_message(*message);
     }
     received_.erase(0, begin);
   }

@@ -39,7 +39,6 @@ struct Message {
     berths,       ///< The text has new lines for `bootstrap::Berths`, by rank.
     keeper,       ///< The text is its address.
     room,         ///< So many bytes of that stream have been printed. 0: its end has.
-    receipt,      ///< `number` says whether all of the rank's output has been written.
     flush,        ///< The agent sends what its ranks have written so far, and then repeats this.
     start_agent,  ///< In the place `rank`, as the attempt `process`.
     release,      ///< The job needs nothing more of this host, so the agent acts as on SIGTERM.
@@ -59,7 +58,7 @@ struct Message {
     leaving,   ///< The agent has been told to end, and starts no more. After SIGTERM it names its
                ///< boot.
     recorded,  ///< The text is its ledger's `Position`.
-    copied,    ///< The answer. A file that was stored now has `number` bytes.
+    copied,    ///< The answer: see `FolderCopy::Errand`.
     resigned,  ///< It votes no more.
     work,      ///< The text is that process's `wire::Work` since the last.
 
@@ -109,7 +108,7 @@ class Carrier {
   /// Without an `output`, it writes to `input`. If that is no socket, SIGPIPE must be kept away.
   explicit Carrier(os::Descriptor input, os::Descriptor output = {});
 
-  static std::string line_of(const Message& message);
+  static std::string line_of(const Message& message, std::uint64_t author = 0);
 
   void watch(const Poller& poller, std::uint64_t key = 0) const;
   void send(const Message& message);
@@ -125,6 +124,7 @@ class Carrier {
 
   os::Descriptor input_;
   os::Descriptor output_;
+  std::uint64_t author_;  ///< Marks what this end has sent.
   std::string received_;
   std::string unsent_;
 };

@@ -5,78 +5,77 @@
 #include <filesystem>
 
 #include "launch/link/agents.hpp"
-#include "launch/output/output_folder.hpp"
+#include "launch/output/deputies.hpp"
 
-// Each supervisor of a detached job prints into two files of its own, in the job's folder on its
-// host. A few agents, the *deputies*, keep copies of all those files and get the status, so
-// `landfall attach` can do with any of them. They are the first that would take over. A
-// supervisor fetches from them what its own host has missed.
 namespace landfall::launch {
 
-/// The supervisor's part. It uses the folder on a thread of its own, since its server may hang. All
-/// calls need the mutex of the agents.
+/// Moves a detached job's output between the supervisor's folder and its `Deputies`. It uses the
+/// folder on a thread of its own, since its server may hang. All calls need the agents' mutex.
 class FolderCopies final : public Agents::Observer {
  public:
-  /// The agents must outlive this object, which goes without that mutex. `on_loss` is called
-  /// if earlier supervisors have printed what neither this host nor a deputy has.
+  /// What a caller waits for, besides the confirmation of all that has been printed.
+  enum class Wait : std::uint8_t {
+    lines,    ///< Nothing else, and it is in no hurry before the job has joined.
+    result,   ///< The ledger's next record says how much has been confirmed.
+    success,  ///< And the deputies are level, and nothing is sought any more.
+    failure,  ///< The deputies are level, but one that does not answer is not waited for.
+  };
+
+  /// The agents must outlive this object, which goes without that mutex.
   FolderCopies(Agents& agents, const Notebook& kept, std::function<bool()> has_joined,
-               std::function<void()> on_loss);
+               std::function<void(const std::string&)> say);
 
   /// Whether this host's folder has refused what was fetched for it.
-  [[nodiscard]] bool has_failed() const { return has_failed_; }
+  [[nodiscard]] bool has_failed() const { return !deputies_.can_fetch; }
+  [[nodiscard]] bool is_any_lost() const { return deputies_.earlier() == Deputies::Earlier::lost; }
+  /// As `Deputies::stays_safe`.
+  [[nodiscard]] bool stays_safe() const { return deputies_.stays_safe(); }
+  /// Of a place that is being drained or has been told to end.
+  [[nodiscard]] bool can_do_without(Place place) const;
+  void set_draining(std::set<Place> places);
   void remember(Notebook& notebook) const;
-  /// Calls `then` once the deputies have what has been printed so far. One that is still catching
-  /// up is waited for only if that `is_final`.
-  void after_copying(std::function<void()> then, bool is_final = false);
+  void after_copying(std::function<void()> then, Wait wait);
   void send_status(int status);
 
-  void on_arrival(Place place, const Hello&) override { deputies_.erase(place); }
+  void on_arrival(Place place, const Hello&) override;
   void on_message(Place place, const Message& message) override;
   void on_tick(Clock::duration since_last) override;
 
  private:
-  struct Deputy {
-    OutputSizes sizes{};
-    bool is_surveyed = false;
-    std::optional<Clock::duration> busy_for{};  ///< With a piece.
-    bool is_owed_a_word = false;
-    bool has_caught_up = false;
-    bool has_failed = false;
-
-    [[nodiscard]] bool is_awaited() const;
-  };
-
   struct Waiter {
     std::function<void()> then;
-    bool is_final = false;
+    Wait wait = Wait::lines;
     std::optional<OutputSizes> sizes{};
   };
 
+  bool needs_deputies();
   void choose_deputies();
   void run(const std::stop_token& stop);
   void measure(std::unique_lock<std::mutex>& lock);
   void keep_fetched(std::unique_lock<std::mutex>& lock);
-  /// Of the earlier terms' files, one of which the deputy has more than this host.
-  [[nodiscard]] std::optional<OutputFile> wanted_from(const Deputy& deputy) const;
-  void send_piece(Place place, std::unique_lock<std::mutex>& lock);
-  [[nodiscard]] bool are_all_level() const;
-  void look_for_losses();
-  [[nodiscard]] bool is_served(const Waiter& waiter) const;
+  void send_errand(Place place, std::unique_lock<std::mutex>& lock);
+  void serve_waiters();
+  void dismiss_leavers();
+  void warn();
   void wake();
 
   Agents& agents_;
   std::function<bool()> has_joined_;
+  std::function<void(const std::string&)> say_;
   std::filesystem::path folder_;
-  bool has_failed_;
   std::uint32_t term_;
-  OutputSizes sizes_;
+  Deputies deputies_;
+  std::set<Place> draining_;
+  std::set<Place> told_to_end_;
+  std::set<Place> leaving_;
   std::deque<Message> fetched_;
-  std::function<void()> on_loss_;  ///< Empty once it has looked.
-  OutputSizes noted_sizes_;        ///< For the ledger, and so a few seconds old.
-  unsigned pulses_ = 0;
-  std::map<Place, Deputy> deputies_;
   std::deque<Waiter> waiters_;
+  unsigned pulses_ = 0;
   Clock::duration since_pulse_ = pulse_period;
+  bool needs_deputies_ = false;
+  bool must_list_files_ = false;
+  bool has_told_of_a_loss_ = false;
+  bool has_told_of_one_copy_ = false;
   bool has_work_ = false;
   std::condition_variable_any woken_;
   std::jthread thread_;

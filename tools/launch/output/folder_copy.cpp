@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include "bootstrap/background.hpp"
+#include "bootstrap/directory/private_folder.hpp"
 #include "launch/output/output_folder.hpp"
 
 namespace landfall::launch {
@@ -25,22 +26,39 @@ struct FolderCopy::Folder {
   AgentSetup setup;
   os::Descriptor lock{};
 
+  /// A cleaner may have taken its files since the last time.
+  void claim() {
+    const fs::path folder = setup.job_dir;
+    if (lock && fs::exists(folder / record_file) && fs::exists(folder / running_file)) return;
+    if (lock) {
+      bootstrap::PrivateFolder files(folder);
+      files.claim();
+      files.write_once(record_file, setup.record);
+    }
+    claim_detached_folder(setup);
+    mark_as_lasting(setup, true);
+    // An earlier process may have ended before its sync.
+    for (const auto& [file, size] : output_in(folder))
+      write_piece(folder, {Kind::copy, store, file.term, file.stream});
+    lock =
+        os::Descriptor(::open((folder / running_file).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+    ::flock(lock.get(), LOCK_SH);
+  }
+
   Message answer(const Message& piece) try {
     const fs::path folder = setup.job_dir;
-    if (!lock) {
-      claim_detached_folder(setup);
-      mark_as_lasting(setup, true);
-      lock = os::Descriptor(
-          ::open((folder / running_file).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-      ::flock(lock.get(), LOCK_SH);
-    }
+    claim();
     Message reply{Kind::copied, piece.rank, piece.process, piece.stream, piece.number};
-    if (piece.rank == store) reply.number = write_piece(folder, piece);
-    if (piece.rank == survey) reply.text = wire::pack(output_in(folder));
+    if (piece.rank == store || piece.rank == survey) {
+      OutputSizes sizes = output_in(folder);
+      if (piece.rank == store) sizes[{piece.process, piece.stream}] = write_piece(folder, piece);
+      reply.text = wire::pack(sizes);
+    }
     if (piece.rank == conclude) write_status(setup, static_cast<int>(piece.number));
     if (piece.rank == fetch) {
       const fs::path path = folder / OutputFile{piece.process, piece.stream}.name();
-      reply.text = read_piece(path, piece.number, size_of(path)).value_or("");
+      const auto bytes = wire::unpack<std::uint64_t>(piece.text).value_or(0);
+      reply.text = read_piece(path, piece.number, piece.number + bytes).value_or("");
       if (reply.text.empty()) reply.number = cannot_write;
     }
     return reply;
@@ -51,6 +69,11 @@ struct FolderCopy::Folder {
     return {.kind = Kind::copied, .number = cannot_write};
   }
 };
+
+void FolderCopy::take(const Message& piece) {
+  is_dismissed_ |= piece.rank == dismiss;
+  if (piece.rank != dismiss) pieces_.push_back(piece);
+}
 
 void FolderCopy::work(Link& link) {
   if (answer_.valid() && answer_.wait_for(Clock::duration{}) == std::future_status::ready)

@@ -1,29 +1,27 @@
 #include "launch/output/lines.hpp"
 
-#include "bootstrap/text.hpp"
-#include "launch/output/receipt.hpp"
-
 namespace landfall::launch {
 
-Lines::Batch Lines::add(std::string_view bytes) {
-  Batch batch;
+std::string Lines::add(std::string_view bytes) {
+  std::string text;
   const bool has_ended = bytes.empty();
   for (std::size_t end = 0; (end = bytes.find('\n')) != std::string_view::npos;) {
     unfinished_.append(bytes.substr(0, end));
     bytes.remove_prefix(end + 1);
-    finish_line(batch);
+    finish_line(text);
   }
   unfinished_.append(bytes);
-  if (unfinished_.size() >= (has_ended ? 1 : longest_line_bytes)) finish_line(batch);
-  return batch;
+  if (unfinished_.size() >= (has_ended ? 1 : longest_line_bytes)) finish_line(text);
+  return text;
 }
 
-void Lines::finish_line(Batch& batch) {
-  if (bootstrap::trim(unfinished_).ends_with(receipt::request)) {
-    batch.wants_receipt = true;
-  } else {
-    batch.text.append(label_).append(unfinished_).push_back('\n');
-  }
+std::string Lines::quote_unfinished() const {
+  if (unfinished_.empty()) return {};
+  return "landfall: the job finishes amid this line: " + label_ + unfinished_ + '\n';
+}
+
+void Lines::finish_line(std::string& text) {
+  text.append(label_).append(unfinished_).push_back('\n');
   unfinished_.clear();
 }
 

@@ -11,18 +11,16 @@ inline constexpr std::size_t longest_line_bytes = 1 << 20;
 /// Makes whole lines of one stream of a rank, each after its label.
 class Lines {
  public:
-  struct Batch {
-    std::string text;
-    bool wants_receipt = false;  ///< See launch/output/receipt.hpp.
-  };
-
   explicit Lines(std::string label) : label_(std::move(label)) {}
 
-  /// No bytes end the stream, and with it an unfinished line.
-  Batch add(std::string_view bytes);
+  /// Returns the lines that these finish. No bytes end the stream, and with it an unfinished line.
+  std::string add(std::string_view bytes);
+  /// A message with the unfinished line, or nothing. That may be a result, which has to be on the
+  /// disk before the checkpoint goes. To print it among the lines would break it in two.
+  [[nodiscard]] std::string quote_unfinished() const;
 
  private:
-  void finish_line(Batch& batch);
+  void finish_line(std::string& text);
 
   std::string label_;
   std::string unfinished_;

@@ -8,6 +8,7 @@
 
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/text.hpp"
+#include "launch/base/printing.hpp"
 #include "launch/process/system.hpp"
 
 namespace landfall::launch {
@@ -16,12 +17,21 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::array stream_names{"output", "errors"};
-constexpr std::uint64_t most_bytes_in_a_piece = 1 << 20;
 
 }  // namespace
 
 std::string OutputFile::name() const {
   return term <= 1 ? stream_names.at(stream) : fmt::format("{}.{}", stream_names.at(stream), term);
+}
+
+std::uint64_t size_in(const OutputSizes& sizes, const OutputFile& file) {
+  const auto found = sizes.find(file);
+  return found == sizes.end() ? 0 : found->second;
+}
+
+bool covers(const OutputSizes& copy, const OutputSizes& sizes) {
+  return std::ranges::all_of(
+      sizes, [&](const auto& each) { return size_in(copy, each.first) >= each.second; });
 }
 
 OutputSizes output_in(const fs::path& folder) {
@@ -70,6 +80,11 @@ void mark_as_lasting(const AgentSetup& setup, bool is_lasting) {
   }
 }
 
+void tie_streams_to(const fs::path& folder, std::uint32_t term) {
+  tie_to_file(stdout, folder / OutputFile{term, 0}.name());
+  tie_to_file(stderr, folder / OutputFile{term, 1}.name());
+}
+
 std::uint64_t size_of(const fs::path& file) {
   std::error_code is_missing;
   const std::uint64_t size = fs::file_size(file, is_missing);
@@ -93,12 +108,20 @@ std::uint64_t write_piece(const fs::path& folder, const Message& piece) {
   const os::Descriptor file(
       checked(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "copy the output"));
   const auto size = [&] { return static_cast<std::uint64_t>(::lseek(file.get(), 0, SEEK_END)); };
-  if (size() >= piece.number && size() < piece.number + piece.text.size()) {
+  const std::uint64_t before = size();
+  const bool was_there = before >= piece.number + piece.text.size();
+  if (before >= piece.number && !was_there) {
     const auto at = static_cast<off_t>(piece.number);
     const bool is_written = ::pwrite(file.get(), piece.text.data(), piece.text.size(), at) > 0;
     checked(is_written ? 0 : -1, "copy the output");
   }
-  return size();
+  const std::uint64_t written = size();
+  const bool is_synced = sync_file(file.get()) && (piece.number > 0 || sync_names_in(folder));
+  if (is_synced) return written;
+  // The bytes that a failed sync has dropped must not count when the file is next measured.
+  const int error = errno;
+  if (!was_there) std::ignore = ::ftruncate(file.get(), static_cast<off_t>(before));
+  throw std::system_error(error, std::generic_category(), "cannot sync a copy of the output");
 }
 
 }  // namespace landfall::launch

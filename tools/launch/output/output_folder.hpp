@@ -23,6 +23,10 @@ struct OutputFile {
 /// In bytes.
 using OutputSizes = std::map<OutputFile, std::uint64_t>;
 
+/// A file that is not listed has none.
+std::uint64_t size_in(const OutputSizes& sizes, const OutputFile& file);
+bool covers(const OutputSizes& copy, const OutputSizes& sizes);
+
 /// Of those in the folder.
 OutputSizes output_in(const std::filesystem::path& folder);
 bool is_running_in(const std::filesystem::path& folder);
@@ -43,13 +47,18 @@ void mark_as_lasting(const AgentSetup& setup, bool is_lasting);
 
 bool is_own_folder(const AgentSetup& setup);
 
+/// This process's streams lead to the files of that term. See `tie_to_file`.
+void tie_streams_to(const std::filesystem::path& folder, std::uint32_t term);
+
+inline constexpr std::uint64_t most_bytes_in_a_piece = 1 << 20;
+
 /// 0 if the file is missing.
 std::uint64_t size_of(const std::filesystem::path& file);
 /// Empty if the file does not have all of it.
 std::optional<std::string> read_piece(const std::filesystem::path& file, std::uint64_t from,
                                       std::uint64_t end);
-/// Returns the file's size. Hosts may share it. Each then finds the bytes there already, or writes
-/// the same again.
+/// Returns the file's size, once that much is on the disk. Hosts may share the file. Each then
+/// finds the bytes there already, or writes the same again.
 std::uint64_t write_piece(const std::filesystem::path& folder, const Message& piece);
 
 }  // namespace landfall::launch

@@ -57,7 +57,7 @@ class LineReader {
   /// Returns false if there was nothing.
   bool copy_some() {
     std::array<char, bytes_a_read> bytes;
-    const auto read = [&] { return pipe_.seams->read(fd(), bytes); };
+    const auto read = [&] { return pipe_.progress->read(fd(), bytes); };
     ssize_t count = read();
     if (count == 0) {
       print({});
@@ -77,11 +77,9 @@ class LineReader {
 
  private:
   void print(std::string_view bytes) {
-    const Lines::Batch batch = lines_.add(bytes);
-    if (!batch.text.empty()) print_whole(pipe_.destination, batch.text);
-    if (!batch.wants_receipt) return;
-    using enum receipt::Answer;
-    *pipe_.answer = is_all_written(pipe_.destination) ? written : refused;
+    if (const std::string text = lines_.add(bytes); !text.empty())
+      print_whole(pipe_.destination, text);
+    pipe_.progress->note_printed(pipe_.destination == stdout ? lines_.quote_unfinished() : "");
   }
 
   LabelledPipe pipe_;
@@ -155,20 +153,36 @@ std::size_t pipes_per_table() {
 
 }  // namespace
 
-void Seams::add(const fs::path& pipe) {
-  const os::Descriptor file = open_pipe(pipe, O_RDONLY);
+void PipeProgress::add_seam(const fs::path& pipe) {
+  const std::uint64_t offset = written_to(pipe);
   const std::scoped_lock lock(mutex_);
-  const std::uint64_t offset = read_bytes_ + unread_bytes_in(file);
-  if (offsets_.empty() || offsets_.back() != offset) offsets_.push_back(offset);
+  if (seams_.empty() || seams_.back() != offset) seams_.push_back(offset);
 }
 
-ssize_t Seams::read(int fd, std::span<char> bytes) {
+std::uint64_t PipeProgress::written_to(const fs::path& pipe) {
+  const os::Descriptor file = open_pipe(pipe, O_RDONLY);
   const std::scoped_lock lock(mutex_);
-  if (!offsets_.empty() && offsets_.front() == read_bytes_) {
-    offsets_.pop_front();
+  return read_bytes_ + unread_bytes_in(file);
+}
+
+void PipeProgress::note_printed(std::string quote) {
+  const std::scoped_lock lock(mutex_);
+  printed_bytes_ = read_bytes_;
+  quote_ = std::move(quote);
+}
+
+std::optional<std::string> PipeProgress::quote_after(std::uint64_t bytes) {
+  const std::scoped_lock lock(mutex_);
+  return printed_bytes_ >= bytes ? std::optional(quote_) : std::nullopt;
+}
+
+ssize_t PipeProgress::read(int fd, std::span<char> bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (!seams_.empty() && seams_.front() <= read_bytes_) {
+    seams_.pop_front();
     return 0;
   }
-  const std::uint64_t room = offsets_.empty() ? bytes.size() : offsets_.front() - read_bytes_;
+  const std::uint64_t room = seams_.empty() ? bytes.size() : seams_.front() - read_bytes_;
   bytes = bytes.first(std::min<std::uint64_t>(room, bytes.size()));
   const ssize_t count = ::read(fd, bytes.data(), bytes.size());
   if (count > 0) read_bytes_ += count;

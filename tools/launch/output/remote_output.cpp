@@ -1,25 +1,28 @@
 #include "launch/output/remote_output.hpp"
 
-#include <fmt/format.h>
-#include <future>
+#include <algorithm>
 
 namespace landfall::launch {
 namespace {
 
 using Kind = Message::Kind;
 
+/// The keeper waits meanwhile. What takes longer comes again from the agents, perhaps twice.
+constexpr std::chrono::seconds time_to_hand_over{2};
+
 }  // namespace
 
-void RemoteOutput::take_over(const Notebook& kept, std::function<bool()> has_joined,
-                             bool has_results) {
+/// The printers and the copies call each other.
+RemoteOutput::~RemoteOutput() {
+  for (Printer& printer : printers_) printer.drain();
+  copies_.reset();
+}
+
+void RemoteOutput::take_over(const Notebook& kept, std::function<bool()> has_joined) {
   is_lasting_ = true;
   if (bool lacks = false; kept.get("lacks results", lacks)) lacks_results_ = lacks;
   if (!agents_.setup().is_detached()) return;
-  copies_.emplace(agents_, kept, std::move(has_joined), [this, has_results] {
-    say("some of the earlier output was only on hosts that are lost");
-    // Nothing makes a rank's results again once it has succeeded.
-    if (has_results) lacks_results_ = true;
-  });
+  copies_.emplace(agents_, kept, std::move(has_joined), std::bind_front(&RemoteOutput::say, this));
 }
 
 void RemoteOutput::remember(Notebook& notebook) const {
@@ -29,57 +32,61 @@ void RemoteOutput::remember(Notebook& notebook) const {
 
 void RemoteOutput::hand_over() {
   is_handing_over_ = true;
-  drain_and_copy();
+  secure(Wait::lines).wait_for(time_to_hand_over);
   agents_.await_confirmations();
 }
 
 bool RemoteOutput::has_failed() const {
   return is_lasting_ && !drops_output_ &&
-         (std::ferror(stdout) != 0 || std::ferror(stderr) != 0 ||
-          (copies_ && copies_->has_failed()));
+         (has_failed_to_write() || (copies_ && copies_->has_failed()));
+}
+
+bool RemoteOutput::lacks_any() const {
+  return lacks_results_ || has_failed_to_write() || (copies_ && copies_->is_any_lost());
 }
 
 void RemoteOutput::drop_the_rest() {
   drops_output_ = true;
-  for (auto& then : std::exchange(unconfirmed_, {})) after_copying(std::move(then));
+  for (auto& then : std::exchange(unconfirmed_, {})) after_copying(std::move(then), Wait::result);
 }
 
-void RemoteOutput::after_copying(std::function<void()> then) {
-  if (has_failed()) return unconfirmed_.push_back(std::move(then));
-  copies_ ? copies_->after_copying(std::move(then)) : then();
-}
-
-void RemoteOutput::after_printing(const std::function<void()>& then) {
-  printers_[0].print({}, [this, then] {
-    printers_[1].print({}, [this, then] {
+void RemoteOutput::after_syncing(const std::function<void()>& then) {
+  printers_[0].print_and_sync({}, [this, then] {
+    printers_[1].print_and_sync({}, [this, then] {
       const std::scoped_lock lock(agents_.mutex());
-      after_copying(then);
+      then();
     });
   });
 }
 
-void RemoteOutput::drain() {
-  for (Printer& printer : printers_) printer.drain();
+/// The file may be found wanting until the copies have been made of it.
+void RemoteOutput::after_copying(std::function<void()> then, Wait wait) {
+  auto confirm = [this, then = std::move(then)] {
+    has_failed() ? unconfirmed_.push_back(then) : then();
+  };
+  copies_ ? copies_->after_copying(std::move(confirm), wait) : confirm();
 }
 
-void RemoteOutput::drain_and_copy() {
-  drain();
-  if (!copies_) return;
-  std::promise<void> copied;
+void RemoteOutput::after_printing(const std::function<void()>& then) {
+  after_syncing([this, then] { after_copying(then, Wait::result); });
+}
+
+std::future<void> RemoteOutput::secure(Wait wait) {
+  const auto done = std::make_shared<std::promise<void>>();
+  std::future<void> result = done->get_future();
+  const auto end = [done] { done->set_value(); };
+  after_syncing([this, wait, end] { copies_ ? copies_->after_copying(end, wait) : end(); });
+  return result;
+}
+
+int RemoteOutput::conclude(int status) {
+  if (status != 0 && !is_lasting_) return status;
+  secure(status == 0 ? Wait::success : Wait::failure).wait();
   std::unique_lock lock(agents_.mutex());
-  copies_->after_copying([&] { copied.set_value(); }, /*is_final=*/true);
+  if (status != 0 || !lacks_any()) return status;
   lock.unlock();
-  copied.get_future().wait();
-  lock.lock();
-}
-
-int RemoteOutput::conclude(int status, bool is_final) {
-  if (is_lasting_) drain_and_copy();
-  if (status != 0 || !is_final) return status;
-  drain();
-  if (!lacks_results_ && std::ferror(stdout) == 0 && std::ferror(stderr) == 0) return 0;
   say("not all of the output could be written");
-  if (is_lasting_) drain_and_copy();
+  secure(Wait::failure).wait();
   return EXIT_FAILURE;
 }
 
@@ -87,59 +94,82 @@ void RemoteOutput::send_status(int status) {
   if (copies_) copies_->send_status(status);
 }
 
-bool RemoteOutput::may_finish(const membership::Job& stage,
-                              const std::function<bool(Rank)>& may_print) {
-  const auto [entry, is_new] = flushes_.try_emplace({stage.stage(), stage.view().number});
-  Flush& flush = entry->second;
-  if (!is_new) return flush.awaited.empty();
-  flush.number = flushes_.size();
-  agents_.send_to_all({.kind = Kind::flush, .number = flush.number});
-  for (const wire::Member& member : stage.view().places) {
-    if (!member.is_vacancy() && may_print(member.rank)) flush.awaited.insert(member.rank);
+bool RemoteOutput::may_finish(const FinishingView& view, const std::set<Place>& places) {
+  using enum Flush::Step;
+  Flush& flush = flushes_.try_emplace(view, Flush{flushes_.size() + 1}).first->second;
+  if (flush.step == gathering) gather(flush, places);
+  if (flush.step != written || has_failed()) return flush.step == cleared;
+  if (lacks_any()) has_refused_ = true;
+  if (!has_refused_ && (!copies_ || copies_->stays_safe())) flush.step = cleared;
+  return flush.step == cleared;
+}
+
+void RemoteOutput::gather(Flush& flush, const std::set<Place>& places) {
+  bool have_all_answered = true;
+  for (const Place place : places) {
+    const auto [asked, is_new] = flush.has_answered.try_emplace(place, false);
+    if (is_new) agents_.send(place, {.kind = Kind::flush, .number = flush.number});
+    have_all_answered = have_all_answered && asked->second;
   }
-  return flush.awaited.empty();
+  if (!have_all_answered) return;
+  for (const auto& [place, streams] : lines_) {
+    for (const auto& [stream, lines] : streams) {
+      if (std::get<2>(stream) == 0) errors().print(lines.quote_unfinished());
+    }
+  }
+  flush.step = Flush::Step::writing;
+  after_printing([&flush] { flush.step = Flush::Step::written; });
 }
 
-void RemoteOutput::excuse(Rank rank) {
-  for (auto& [view, flush] : flushes_) flush.awaited.erase(rank);
+void RemoteOutput::set_draining(std::set<Place> places) {
+  if (copies_) copies_->set_draining(std::move(places));
 }
 
-void RemoteOutput::take(Place place, const Message& message, const std::set<Rank>& running) {
+/// Any other job ends with the supervisor's host, so what has come here is as safe as it can be.
+bool RemoteOutput::can_do_without(Place place) const {
+  if (!is_lasting_) return true;
+  const auto unanswered = unanswered_.find(place);
+  return (unanswered == unanswered_.end() || unanswered->second == 0) &&
+         (!copies_ || copies_->can_do_without(place));
+}
+
+void RemoteOutput::take(Place place, const Message& message) {
   if (message.kind == Kind::output && message.stream < printers_.size() && !is_handing_over_)
     print(place, message);
   if (message.kind != Kind::flush) return;
   for (auto& [view, flush] : flushes_) {
-    if (flush.number > message.number) continue;
-    for (const Rank rank : running) flush.awaited.erase(rank);
+    if (flush.number == message.number) flush.has_answered[place] = true;
   }
 }
 
 void RemoteOutput::end_lines_of(Place place) {
   for (auto& [stream, lines] : std::exchange(lines_[place], {}))
-    printers_.at(std::get<2>(stream)).print(lines.add({}).text);
+    printers_.at(std::get<2>(stream)).print(lines.add({}));
 }
 
 void RemoteOutput::print(Place place, const Message& output) {
   auto& all = lines_[place];
-  const auto lines = all.try_emplace({output.rank, output.process, output.stream},
-                                     fmt::format("[{}] ", output.rank))
-                         .first;
-  Lines::Batch batch = lines->second.add(output.text);
+  const std::tuple key(output.rank, output.process, output.stream);
+  auto lines = all.find(key);
+  if (lines == all.end()) lines = all.emplace(key, label_of(output.rank, place)).first;
+  std::string text = lines->second.add(output.text);
   if (output.text.empty()) all.erase(lines);
-  Message answer{Kind::room, output.rank, output.process, output.stream, output.text.size()};
-  printers_.at(output.stream)
-      .print(std::move(batch.text), [this, place, answer, wants_receipt = batch.wants_receipt] {
-        const bool is_written =
-            wants_receipt && is_all_written(answer.stream == 0 ? stdout : stderr);
-        const std::scoped_lock lock(agents_.mutex());
-        after_copying([=, this] {
-          if (wants_receipt) {
-            agents_.send(place, {Kind::receipt, answer.rank, answer.process, answer.stream,
-                                 is_written ? 1U : 0U});
-          }
-          agents_.send(place, answer);
-        });
-      });
+  ++unanswered_[place];
+  const Message room{Kind::room, output.rank, output.process, output.stream, output.text.size()};
+  auto then = [this, place, room] {
+    const std::scoped_lock lock(agents_.mutex());
+    after_copying(
+        [this, place, room] {
+          --unanswered_[place];
+          agents_.send(place, room);
+        },
+        Wait::lines);
+  };
+  // Only in a lasting job do agents keep their lines until this answer. The copies' thread syncs
+  // before it copies.
+  Printer& printer = printers_.at(output.stream);
+  is_lasting_ && !copies_ ? printer.print_and_sync(std::move(text), std::move(then))
+                          : printer.print(std::move(text), std::move(then));
 }
 
 }  // namespace landfall::launch

@@ -226,6 +226,12 @@ std::optional<PoolAnswer> Pool::judge(const Drain& drain, const Scene& scene) {
   const bool has_a_successor = std::ranges::any_of(state_.successions, [&](const auto& each) {
     return std::ranges::count(drain.hosts, ranks_.host_of_successor(each.first)) > 0;
   });
+  const bool has_output = !std::ranges::all_of(drain.hosts, [this](const std::string& host) {
+    return ranks_.has_passed_on_its_output(host);
+  });
+  const PoolAnswer lacks_a_copy{Outcome::failed,
+                                "its ranks have gone, but some of the job's output is not yet "
+                                "written, or copied to hosts that stay"};
   if (drain.is_forced) {
     const bool is_in_vain = scene.job() == nullptr;
     is_closed_ |=
@@ -236,13 +242,14 @@ std::optional<PoolAnswer> Pool::judge(const Drain& drain, const Scene& scene) {
     });
     if (has_gone && !ranks.empty() && !is_closed_)
       return PoolAnswer{Outcome::failed, "its agent has gone, and its ranks have no other host"};
-    const bool is_in_use = !ranks.empty() || has_a_successor;
+    const bool is_in_use = !ranks.empty() || has_a_successor || has_output;
     if (is_in_use && !is_in_vain && !is_late && !is_closed_) return std::nullopt;
     let_go(drain.hosts.front(), scene);
-    if (ranks.empty()) return PoolAnswer{Outcome::done};
+    if (ranks.empty()) return has_output ? lacks_a_copy : PoolAnswer{Outcome::done};
     if (is_closed_) return PoolAnswer{Outcome::failed, "the job ends"};
   } else if (ranks.empty()) {
     if (has_a_successor) return std::nullopt;
+    if (has_output) return is_late ? std::optional(lacks_a_copy) : std::nullopt;
     bool have_all_gone = true;
     for (const std::string& host : drain.hosts) {
       ranks_.spares().set_aside(host).has_lost_its_agent = true;

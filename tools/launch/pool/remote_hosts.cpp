@@ -173,6 +173,21 @@ void RemoteRanks::forget_last_agent(Place place) {
     agents_.give_up(place, {no_connection}, {});
 }
 
+void RemoteRanks::set_draining(std::set<std::string> hosts) {
+  draining_ = std::move(hosts);
+  std::set<Place> places;
+  for (const std::string& host : draining_)
+    std::ranges::copy(places_of(host), std::inserter(places, places.end()));
+  const std::scoped_lock lock(agents_.mutex());
+  output_.set_draining(std::move(places));
+}
+
+bool RemoteRanks::has_passed_on_its_output(const std::string& host) {
+  const std::scoped_lock lock(agents_.mutex());
+  return std::ranges::all_of(places_of(host),
+                             [this](Place place) { return output_.can_do_without(place); });
+}
+
 bool RemoteRanks::release(const std::string& host) {
   const std::scoped_lock lock(agents_.mutex());
   bool is_free = true;

@@ -16,10 +16,7 @@ Council& RemoteRanks::take_over(Ledger ledger) {
   const Notebook kept{ledger.pages()};
   recall(kept);
   Council& council = council_.emplace(agents_, std::move(ledger), [this] { output_.hand_over(); });
-  const bool has_results = std::ranges::any_of(
-      ranks_, [](const State& rank) { return rank.ending && rank.ending->exit.ok(); });
-  output_.take_over(
-      kept, [&council] { return council.ledger().has_entries(); }, has_results);
+  output_.take_over(kept, [&council] { return council.ledger().has_entries(); });
   return council;
 }
 

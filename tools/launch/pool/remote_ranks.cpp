@@ -51,9 +51,7 @@ void RemoteRanks::name_keeper(const std::string& address) {
 }
 
 int RemoteRanks::conclude(int status) {
-  // Agents that others have started exit with this status, so it must not change afterwards.
-  status = output_.conclude(
-      status, council_ || !agents_.starts_agent_in(static_cast<Place>(hosts_.size() - 1)));
+  status = output_.conclude(status);
   if (council_) council_->close();
   std::set<Place> with_results;
   {
@@ -89,7 +87,6 @@ void RemoteRanks::restart(Rank rank) {
   const std::uint32_t next = state.last_process + 1;
   state = {.berth = state.berth, .process = next, .resumes = resumes_, .last_process = next};
   state.heard_at_start = agents_.heard_from(place);
-  output_.excuse(rank);
   send_start(rank, may_reboot);
 }
 
@@ -130,7 +127,6 @@ std::optional<std::chrono::milliseconds> RemoteRanks::stop_of(Rank rank) {
 
 void RemoteRanks::kill(Rank rank) {
   const std::scoped_lock lock(agents_.mutex());
-  output_.excuse(rank);
   ranks_[rank].is_killed = true;
   agents_.send(ranks_[rank].berth.place, {Kind::kill, rank, ranks_[rank].process});
 }
@@ -180,14 +176,29 @@ bool RemoteRanks::can_restart(Rank rank) {
   return !(hosts_[place].is_leaving && agents_.setup().is_task) && agents_.is_usable(place);
 }
 
+membership::MayFinish RemoteRanks::finish_gate() {
+  return std::bind_front(&RemoteRanks::may_finish, this);
+}
+
 bool RemoteRanks::may_finish(const membership::Job& stage) {
   const std::scoped_lock lock(agents_.mutex());
-  return output_.may_finish(stage, [this](Rank rank) {
-    if (rank >= size()) return false;
+  std::set<Place> places;
+  // Any agent may have the last lines of a process that has left.
+  for (Place place = 0; place < hosts_.size(); ++place) {
+    if (agents_.is_heard(place) && !hosts_[place].has_resigned) places.insert(place);
+  }
+  for (const wire::Member& member : stage.view().places) {
+    if (member.is_vacancy() || member.rank >= size()) continue;
     // A rank whose agent is lost is about to be retired, and its view then commits nothing.
-    const std::optional<Ending>& ending = ranks_[rank].ending;
-    return !ending || ending->cause == Ending::Cause::host_lost;
-  });
+    const State& state = ranks_[member.rank];
+    if (state.has_berth && (!state.ending || state.ending->cause == Ending::Cause::host_lost))
+      places.insert(state.berth.place);
+    // The log may name the next process before the supervisor has adopted it.
+    const auto next = successors_.find(member.rank);
+    if (next != successors_.end() && agents_.is_present(next->second.berth.place))
+      places.insert(next->second.berth.place);
+  }
+  return output_.may_finish(FinishingView::of(stage), places);
 }
 
 void RemoteRanks::take(Place place, const Message& message) {
@@ -197,7 +208,7 @@ void RemoteRanks::take(Place place, const Message& message) {
   host.has_notice |= message.kind == Kind::notice;
   if ((message.kind == Kind::notice || message.kind == Kind::leaving) && !message.text.empty())
     agents_.doom(place, message.text);
-  output_.take(place, message, host.running);
+  output_.take(place, message);
   if (message.kind == Kind::drainable && !std::exchange(is_drainable_, true))
     agents_.send_to_all({Kind::drainable});
   host.has_resigned |= message.kind == Kind::resigned;
@@ -222,14 +233,12 @@ Ending RemoteRanks::ending_in(const Message& message) {
 }
 
 void RemoteRanks::take_end(Place place, const Message& message) {
-  output_.excuse(message.rank);
   const Ending ending = ending_in(message);
   if (!council_ || !ending.exit.ok()) return end(ending);
   // A success must not outlive this host while the rank's results do not.
   hosts_[place].running.erase(ending.rank);
   output_.after_printing([this, ending, process = message.process] {
     if (ranks_[ending.rank].process != process) return;
-    output_.excuse(ending.rank);
     end(ending);
   });
 }

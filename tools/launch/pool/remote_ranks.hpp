@@ -18,12 +18,10 @@ class RemoteRanks final : public Ranks {
   /// `berths` has one for each rank that founds the job. Any others up to `size` are vacant.
   RemoteRanks(Agents::Plan plan, const std::vector<Berth>& berths, std::vector<Berth> spares,
               Rank size = 0);
-  ~RemoteRanks() override {
-    agents_.stop();
-    output_.drain();
-  }
+  ~RemoteRanks() override { agents_.stop(); }
 
   [[nodiscard]] Agents& agents() { return agents_; }
+  [[nodiscard]] RemoteOutput& output() { return output_; }
   void say(const std::string& message) { output_.say(message); }
   /// As `Agents::conclude`.
   int conclude(int status);
@@ -40,10 +38,6 @@ class RemoteRanks final : public Ranks {
   /// For commands.
   std::function<void(Carrier&, const Message&)> on_request = [](Carrier&, const Message&) {};
 
-  /// For the keeper, which asks until it is true: whether what the ranks had printed when it first
-  /// asked has come here. After a final commit, nothing could make a result again.
-  bool may_finish(const membership::Job& stage);
-
   [[nodiscard]] Rank size() const override { return static_cast<Rank>(ranks_.size()); }
   void restart(Rank rank) override;
   void resume(unsigned count) override { resumes_ = count; }
@@ -51,6 +45,8 @@ class RemoteRanks final : public Ranks {
   std::optional<std::chrono::milliseconds> stop_of(Rank rank) override;
   void kill(Rank rank) override;
   void pass_on(int signal_number, bool ends_the_job) override;
+  membership::MayFinish finish_gate() override;
+  [[nodiscard]] bool has_refused_to_finish() const override { return output_.has_refused(); }
   [[nodiscard]] bool are_remote() const override { return true; }
   bool is_silent(Rank rank) override;
   bool may_have_begun(Rank rank) override;
@@ -75,7 +71,7 @@ class RemoteRanks final : public Ranks {
   /// Whether the rank's process is a child of such an agent, or was one.
   bool is_under_notice(Rank rank);
   /// No process is put on these, unless there is no other way.
-  void set_draining(std::set<std::string> hosts) { draining_ = std::move(hosts); }
+  void set_draining(std::set<std::string> hosts);
   [[nodiscard]] bool is_draining(const std::string& host) const { return draining_.contains(host); }
   bool is_fit(const Berth& spare);
   /// For a job that is closing. Any heir would be about to leave too, and none would give a status.
@@ -93,6 +89,8 @@ class RemoteRanks final : public Ranks {
   /// Gives up an agent without ranks that is silent or has taken its leave. Its host may have been
   /// switched off before that could be seen to go.
   void forget_last_agent(Place place);
+  /// Whether a host that is being drained would take no output along.
+  bool has_passed_on_its_output(const std::string& host);
   /// Has its agents leave. Returns whether the job needs nothing more of them.
   bool release(const std::string& host);
   /// Takes the berth from a rank that has been left out, if it still has one.
@@ -148,6 +146,7 @@ class RemoteRanks final : public Ranks {
 
   void recall(const Notebook& kept);
   std::vector<Council::Stake> remember(Notebook& notebook) const;
+  bool may_finish(const membership::Job& stage);
   void begin_link(Place place);
   void send_start(Rank rank, bool may_reboot);
   void send_start(Rank rank, const State& state);

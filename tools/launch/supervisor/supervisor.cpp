@@ -48,12 +48,14 @@ int Supervisor::run() {
     remember();
     if (phase_ == Phase::reporting && stops_.are_all_stopped(live_)) escalate();
     end_stopped_ranks();
+    if (phase_ < Phase::terminating && ranks_.has_refused_to_finish()) end_for_lost_output();
     const Clock::time_point wake_at =
         std::min(Clock::now() + log_period, deadline_.value_or(Clock::time_point::max()));
     see_to_deadlines(wake_at);
   }
   remember();
   if (pool_ != nullptr) pool_->close();
+  if (ranks_.has_refused_to_finish()) return EXIT_FAILURE;
   // A signal for all of the job's processes may have reached the ranks first.
   deadline_.reset();
   see_to_deadlines(Clock::now());
@@ -140,6 +142,13 @@ void Supervisor::end_stopped_ranks() {
     say(why);
     ranks_.kill(rank);
   }
+}
+
+void Supervisor::end_for_lost_output() {
+  say("not all of the output could be written, so the job may not finish, and any checkpoint in a "
+      "folder stays");
+  phase_ = Phase::reporting;
+  escalate();
 }
 
 const membership::Job* Supervisor::newest_stage() const {

@@ -76,6 +76,7 @@ class Supervisor {
   [[nodiscard]] std::optional<wire::Member> predecessor_of(Rank rank) const;
   bool start_ranks();
   void end_stopped_ranks();
+  void end_for_lost_output();
   [[nodiscard]] const membership::Job* newest_stage() const;
   void see_to_deadlines(Clock::time_point wake_at);
   [[nodiscard]] const membership::History& history() const;

@@ -1,0 +1,29 @@
+# The output outlives the checkpoint
+
+**Problem.** Fifteen bugs (bugs/output-*) dropped a checkpoint or a line on a guess: that output had
+arrived, that `write` had returned, that a deputy would catch up, or that `srun` would write it.
+
+**Rule.** Nothing is dropped until the output is synced on a disk that stays.
+[docs/internals/output.md](../docs/internals/output.md) has the mechanism.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Who waits | The keeper, before the commit | The rank, by the receipt that `replay` had. That needs files in `TMPDIR`, and every program would have to ask |
+| Output is lost | The supervisor ends the job | An error from `finish`: with `--restart` the work would be redone until the restarts ran out. An abort in the log: that may be on the same full disk |
+| A line without an end | Quoted among the errors | Ending it. A filter's buffer cuts lines too, and those would be broken in two with no fault at all |
+| When a deputy counts | From one piece behind | From when it is level. Under steady output the others are always a round trip ahead |
+| Old deputies in a drain | They still confirm lines | Only those that stay. Ranks would block in `write` until gigabytes were copied, and save nothing |
+| A handover with copies under way | At once, and the old host stays as a holder | Waiting for the copies, which gains nothing, since the next supervisor can fetch them |
+| The sizes in the ledger | Once a second, and with each success | With each confirmation, which sends ten records a second to every agent. None at all, since nothing else shows that all copies are gone |
+| A cut file | A failed write, and so a handover | New names within a term, which would change the folder's format |
+
+**What went wrong on the way.**
+
+- The first build chose deputies once a second, and from the agents that had come. Under load, a
+  program that printed before its `join` had 2,000 lines of each rank confirmed with one copy.
+  Deputies are now chosen at each arrival, and not before all agents have come.
+- With pieces of 1 MiB on links of 8 Mbit/s, a drain once held saves up for over 6 s on crowded
+  cores. The ledger's records wait behind a piece, so pieces of a backlog are now sized by time.
+
+**What stays open.** Output that passes a filter of the rank's own, or another launcher, cannot be
+followed. To refuse `finish` there would break every `solver | tee`.
