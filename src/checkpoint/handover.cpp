@@ -46,7 +46,13 @@ void Handover::serve() {
 void Handover::serve(const View& view) {
   serve();
   heir_.set_members(view);
-  std::call_once(serves_sessions_, [this] { courier_->serve_sessions(answerer()); });
+  std::call_once(serves_sessions_, [this] {
+    courier_->serve_sessions(answerer());
+    OwnNode(node_).core().views.report_copies([weak = std::weak_ptr(copies_)](auto note) {
+      const auto copies = weak.lock();
+      return copies ? list_for_the_keeper(*copies, note) : std::nullopt;
+    });
+  });
 }
 
 void Handover::enter(const Group& group) {

@@ -22,6 +22,15 @@ std::optional<Label> label_in(std::string_view note) {
   return wire::load<Label>(std::as_bytes(std::span(note.substr(saved_note.size()))));
 }
 
+std::optional<wire::KeptCopies> list_for_the_keeper(const Copies& copies, std::string_view note) {
+  const std::optional<Label> label = label_in(note);
+  if (!label) return std::nullopt;
+  wire::KeptCopies list{.all_parts = label->parts};
+  for (const auto& [name, image] : copies.images_of(*label))
+    list.parts.push_back(static_cast<std::uint32_t>(name.part));
+  return list;
+}
+
 std::string encode(const Inventory& inventory) {
   const Header header{inventory.saves_in_memory, inventory.is_leaving, inventory.doomed.size()};
   std::string bytes;

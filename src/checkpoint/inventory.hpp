@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "checkpoint/copies.hpp"
+#include "wire/view_report.hpp"
 
 namespace landfall::checkpoint {
 
@@ -15,6 +16,8 @@ inline constexpr std::string_view saved_note = "LFCKPT1 saved ";
 inline constexpr std::string_view two_levels_note = "LFCKPT3 saved ";
 /// Empty if the note is of any other commit.
 std::optional<Label> label_in(std::string_view note);
+/// The same. Otherwise it has the parts of that checkpoint which are among the `copies`.
+std::optional<wire::KeptCopies> list_for_the_keeper(const Copies& copies, std::string_view note);
 
 /// What a process tells `landfall retire` about its copies. docs/internals/checkpoints.md has the
 /// format. A process that has never kept any answers with no bytes.

@@ -46,6 +46,8 @@ Clock::duration Arbiter::longest_peer_timeout() const {
   return longest_ms * 1ms;
 }
 
+Clock::duration Arbiter::longest_hiccup() const { return longest_peer_timeout() * 6 / 5 + 1500ms; }
+
 /// On a long path, a rank may spend the time of two calls between one report and the next.
 bool Arbiter::is_heard(Rank rank, Clock::time_point now) const {
   const Clock::duration allowance = patience + reporters_[rank].report.call_ms * 2ms;
@@ -108,6 +110,29 @@ void Arbiter::note_return(Rank rank, Clock::time_point now) {
   if (returned_.insert(rank).second) awaits_returns_until_ = now + longest_silence;
 }
 
+/// The same, by the ranks' own word, since a keeper that an outage has brought in saw no silence.
+/// Those that are still missing then have a hiccup's time from its end.
+void Arbiter::note_outage(Clock::time_point now) {
+  if (outage_in_view_ == job_.view().number) return;
+  const RankSet& holders = held_since(job_.changes());
+  const std::size_t count = holders.count_shared(holders);
+  std::size_t victims = 0;
+  for (Rank rank = 0; rank < job_.size(); ++rank) {
+    const wire::ViewReport& report = reporters_[rank].report;
+    if (is_heard(rank, now) && report.view == job_.view().number &&
+        2 * report.broken.count_shared(holders) > count)
+      ++victims;
+  }
+  if (2 * victims <= count) return;
+  outage_in_view_ = job_.view().number;
+  awaits_returns_until_ = std::max(awaits_returns_until_, now + longest_hiccup());
+}
+
+void Arbiter::note_other_log(const wire::Member& process, Clock::time_point wall) {
+  const Clock::time_point now = advance(wall);
+  refused_since_.try_emplace(process.life, now);
+}
+
 /// An answer counts towards a majority, and may come before the rank's own report.
 void Arbiter::note_answer(const wire::Member& process, Clock::time_point wall) {
   const Clock::time_point now = advance(wall);
@@ -141,6 +166,7 @@ std::optional<Entry> Arbiter::decide(Clock::time_point wall, Clock::duration rep
   is_stuck_ = false;
   if (!returned_.empty() && hears_half(now)) returned_.clear();
   const RankSet open = accused();
+  if (!open.empty()) note_outage(now);
   if (now >= awaits_returns_until_) {
     if (auto entry = retire_the_silent(open, now)) return entry;
     if (auto entry = retire_the_unheard(now)) return entry;
@@ -243,7 +269,7 @@ std::optional<Entry> Arbiter::retire_the_silent(const RankSet& accused, Clock::t
   }
   const std::vector<std::uint32_t> accusers = RankSet::tally(lasting, job_.size());
   const std::size_t half = (holders + 1) / 2;
-  const Clock::duration hiccup = longest_peer_timeout() * 6 / 5 + 1500ms;
+  const Clock::duration hiccup = longest_hiccup();
   Entry entry{Entry::Kind::retire};
   for (const Rank rank : silent) {
     if (accusers[rank] == 0) continue;
@@ -307,7 +333,10 @@ std::optional<Entry> Arbiter::retire_the_unheard(Clock::time_point now) {
   Entry entry{Entry::Kind::retire};
   for (const wire::Member& holder : now - awaited_since > limit ? job_.holders() : Roster{}) {
     const Reporter* const reporter = reporter_of(holder.rank);
-    if (reporter != nullptr ? now - reporter->heard_at > limit : job_.is_in_view(holder))
+    const auto refused = refused_since_.find(holder.life);
+    const bool is_refused = refused != refused_since_.end() && now - refused->second > limit;
+    if (reporter != nullptr ? now - reporter->heard_at > limit
+                            : job_.is_in_view(holder) || is_refused)
       entry.members.push_back(holder);
   }
   is_stuck_ = !entry.members.empty() && !hears_half(now);

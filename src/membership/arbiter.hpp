@@ -37,6 +37,8 @@ class Arbiter {
 
   /// `sender` is pledged to this keeper, and its copy of the log is a beginning of the keeper's.
   void take(const wire::Member& sender, wire::ViewReport report, Clock::time_point wall);
+  /// A holder uses views, but its copy of the log is no beginning of the keeper's.
+  void note_other_log(const wire::Member& process, Clock::time_point wall);
   void note_crash(const wire::Member& process) { crashed_.push_back(process); }
   /// The entry that is due, for the job as it is now. A view waits for the replacement of a rank
   /// until `replacement_time` after its retirement.
@@ -92,12 +94,14 @@ class Arbiter {
   /// Leaves only those in the lists of a report.
   void forget_the_changed();
   [[nodiscard]] Clock::duration longest_peer_timeout() const;
+  [[nodiscard]] Clock::duration longest_hiccup() const;
   [[nodiscard]] Entry entry_for_job(Entry::Kind kind, std::uint64_t number) const;
 
   [[nodiscard]] std::optional<Entry> commit() const;
   [[nodiscard]] std::optional<Entry> apply_the_plan() const;
   [[nodiscard]] std::optional<Entry> finish_the_closed() const;
   void note_return(Rank rank, Clock::time_point now);
+  void note_outage(Clock::time_point now);
   std::optional<Entry> retire_the_crashed();
   /// All that some rank cannot reach.
   [[nodiscard]] RankSet accused() const;
@@ -124,6 +128,8 @@ class Arbiter {
   std::map<std::uint64_t, Clock::time_point> accused_since_;
   std::set<Rank> returned_;
   Clock::time_point awaits_returns_until_{};
+  std::optional<std::uint64_t> outage_in_view_;  ///< The last that ranks have reported.
+  std::map<std::uint64_t, Clock::time_point> refused_since_;  ///< By life, for another log.
   std::map<Rank, Vacancy> vacancies_;
   std::vector<wire::Member> crashed_;
   std::map<std::uint64_t, Clock::time_point> answered_at_;  ///< By life.

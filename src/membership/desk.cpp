@@ -38,7 +38,8 @@ Desk::Seat* Desk::seat_for(const wire::Run& run, Origin origin) {
   if (settings_.is_launchers) origin = Origin::launcher;
   Seat seat{{*job, identity_, origin, settings_.is_own},
             Arbiter(*job, settings_.min_ranks, settings_.may_finish),
-            RollBook(*job)};
+            RollBook(*job),
+            LastCopies(*job)};
   seat.mandate.note_leases_until(settings_.succeeded_at);
   return &seats_.try_emplace(run, std::move(seat)).first->second;
 }
@@ -96,9 +97,16 @@ Reply Desk::take(request::Report report, Clock::time_point now) {
   const wire::Member& sender = report.sender;
   Seat* const seat = seat_for(sender.run, report.length, report.digest);
   if (seat == nullptr) {
-    const Seat* const other = seat_for(sender.run);
+    Seat* const other = seat_for(sender.run);
     if (other == nullptr) return reply::Mismatch{identity_};
     note_stranger(now);
+    if (other->arbiter.job().holds(sender)) {
+      watching(other->mandate, [&] {
+        other->mandate.note_other_log(report.report, now);
+        return true;
+      });
+      if (report.report.uses_views) other->arbiter.note_other_log(sender, now);
+    }
     const Transcript& own = other->arbiter.job().transcript();
     return reply::Mismatch{identity_, own.length(), own.digest(own.length()),
                            other->mandate.word()};
@@ -112,6 +120,7 @@ Reply Desk::take(request::Report report, Clock::time_point now) {
     is_pledge = watching(seat->mandate, [&] {
       return seat->mandate.take(sender, report.length, report.report, now);
     });
+    if (is_pledge) seat->last_copies.take(sender, report.report, now);
     if (is_pledge && report.report.uses_views)
       seat->arbiter.take(sender, std::move(report.report), now);
   }
@@ -273,7 +282,8 @@ void Desk::decide(Clock::time_point now) {
         if (abort->members[0].is_vacancy() || seat.mandate.admit(*abort, now)) return abort;
       }
       if (!seat.mandate.is_sure()) return std::nullopt;
-      return seat.mandate.permit(seat.arbiter.decide(now, wait), now);
+      std::optional<Entry> entry = seat.mandate.permit(seat.arbiter.decide(now, wait), now);
+      return entry && seat.last_copies.hold_back(*entry, now) ? std::nullopt : entry;
     };
     const std::uint64_t round = seat.arbiter.round();
     log_.append([&] { return watching(seat.mandate, next_entry); });
@@ -310,6 +320,11 @@ bool Desk::is_settled(const Job& job) const {
   const auto seat = seats_.find(job.run());
   return job.holders().empty() ||
          (seat != seats_.end() && seat->second.mandate.word().settled == job.transcript().length());
+}
+
+bool Desk::misses_a_part(Clock::time_point now) const {
+  return std::ranges::any_of(
+      seats_, [now](const auto& each) { return each.second.last_copies.misses_a_part(now); });
 }
 
 bool Desk::may_announce(const Job& job) const {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "membership/arbiter.hpp"
+#include "membership/last_copies.hpp"
 #include "membership/log.hpp"
 #include "membership/mandate.hpp"
 #include "membership/messages.hpp"
@@ -49,6 +50,8 @@ class Desk {
   [[nodiscard]] bool is_obsolete() const { return is_obsolete_; }
   /// Whether the ranks have all of its entries, or none is left.
   [[nodiscard]] bool is_settled(const Job& job) const;
+  /// As `LastCopies::misses_a_part`, for any job.
+  [[nodiscard]] bool misses_a_part(Clock::time_point now) const;
   [[nodiscard]] bool may_announce(const Job& job) const;
   [[nodiscard]] std::uint64_t identity() const { return identity_; }
   [[nodiscard]] const Log& log() const { return log_; }
@@ -59,6 +62,7 @@ class Desk {
     Mandate mandate;
     Arbiter arbiter;
     RollBook roll_book;
+    LastCopies last_copies;
   };
 
   /// The entries that one rank is bringing.

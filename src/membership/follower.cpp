@@ -9,7 +9,10 @@ Follower::Follower(const wire::Member& self, const std::vector<Entry>& entries)
     : self_(self),
       job_(entries.at(0).members, entries.at(0).number, entries.at(0).text),
       settled_(job_) {
-  for (const Entry& entry : std::span(entries).subspan(1)) job_.record(entry);
+  for (const Entry& entry : std::span(entries).subspan(1)) {
+    job_.record(entry);
+    if (own_change_ == 0 && job_.has_named(self.life)) own_change_ = job_.changes();
+  }
 }
 
 wire::ViewReport Follower::blank_report() const {
@@ -26,6 +29,7 @@ Request Follower::call_with(wire::ViewReport report) {
   report.term = word_.term;
   report.knows_a_sure_keeper = knows_a_sure_keeper_;
   report.backed = backed_;
+  if (!has_acted_) report.acknowledgement.reset();
   if (has_a_new_view()) {
     // The program has asked for that view, and not for the one after it.
     report.is_ready = false;
@@ -50,18 +54,18 @@ Follower::Answer Follower::take_refusal(const reply::Mismatch& answer) {
     owes_a_report_ = true;
     return Answer::behind;
   }
-  // A keeper may take over without a view or commit that was never settled, and so had no effect.
+  // A keeper that is sure has all that was ever backed or settled, and the rest has had no effect.
   if (answer.word.standing < wire::KeepersWord::Standing::cut_off ||
-      copy.length() <= std::max(settled_length_, job_.length_at_last_change()) ||
-      !pledge(answer.keeper, answer.word)) {
+      copy.length() <= settled_length_)
     return Answer::refused;
-  }
   std::vector<Entry> entries = decode(copy.bytes_from(1, SIZE_MAX), "this process's memory");
   do {
     entries.pop_back();
   } while (!entries.empty() && entries.back().is_a_stand_in());
   Job shorter(job_.founders(), job_.stage(), job_.program());
   for (const Entry& entry : entries) shorter.record(entry);
+  if (shorter.changes() < std::max(backed_, own_change_) || !pledge(answer.keeper, answer.word))
+    return Answer::refused;
   job_ = std::move(shorter);
   return Answer::behind;
 }
@@ -93,6 +97,8 @@ Follower::Answer Follower::take(const Reply& answer) {
         std::min(word.settled, settled_length_ + (entry.is_a_stand_in() ? entry.number : 1));
   }
   backed_ = std::max(backed_, std::min(word.backed, job_.changes()));
+  // A replacement may be waiting for the acknowledgement.
+  if (!std::exchange(has_acted_, is_backed()) && has_acted_ && backed_ > 0) owes_a_report_ = true;
   knows_a_sure_keeper_ |=
       word.standing >= wire::KeepersWord::Standing::cut_off && word.backed <= job_.changes();
   age_of_majority_.reset();
@@ -101,6 +107,14 @@ Follower::Answer Follower::take(const Reply& answer) {
   joiners_ = update->joiners;
   ended_view_ = std::max(ended_view_, update->ended_view);
   return Answer::taken;
+}
+
+Roster Follower::places_to_act_on(Clock::time_point now) {
+  constexpr std::chrono::seconds longest_hiccup{5};
+  const wire::Member& own = job_.roster()[self_.rank];
+  ousted_since_ = own.supersedes(self_) ? std::optional(ousted_since_.value_or(now)) : std::nullopt;
+  if (is_backed()) return job_.places();
+  return now - ousted_since_.value_or(now) > longest_hiccup ? Roster{own} : Roster{};
 }
 
 bool Follower::has_a_new_view() const {
@@ -123,8 +137,10 @@ Follower::Fate Follower::fate_of(const wire::Commit& commit) const {
                                  !job_.changes_allowed_by(commit).empty();
     return awaits_the_plan ? Fate::open : Fate::entered;
   }
-  return is_possible || job_.has_committed(commit.view, commit.number) ? Fate::open
-                                                                       : Fate::too_late;
+  // The change that has ended the view here may yet be dropped.
+  const bool is_open =
+      is_possible || !is_backed() || job_.has_committed(commit.view, commit.number);
+  return is_open ? Fate::open : Fate::too_late;
 }
 
 }  // namespace landfall::membership

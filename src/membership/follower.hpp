@@ -12,8 +12,8 @@ namespace landfall::membership {
 /// itself.
 ///
 /// Each call gives the digest of that copy. So a keeper with an older or another log is found out,
-/// and what this process has once been told is never taken back. A keeper whose log is only shorter
-/// is given the rest. It follows one keeper at a time, and another only in a higher term.
+/// and what was once backed or settled is never taken back. A keeper whose log is only shorter is
+/// given the rest. It follows one keeper at a time, and another only in a higher term.
 class Follower {
  public:
   enum class Answer : std::uint8_t {
@@ -40,6 +40,12 @@ class Follower {
   Answer take(const Reply& answer);
 
   [[nodiscard]] const Job& job() const { return job_; }
+  /// Whether all its changes of holders will outlive the keeper. Until then it would drop them for
+  /// a later keeper that lacks them.
+  [[nodiscard]] bool is_backed() const { return backed_ == job_.changes(); }
+  /// The job's places, if they are backed. Otherwise at most this process's own, if it has lost
+  /// that for longer than a hiccup: it has no vote, and would only keep the others from a majority.
+  Roster places_to_act_on(Clock::time_point now);
   /// From the last answer that was taken.
   [[nodiscard]] const wire::KeepersWord& word() const { return word_; }
   /// How long before that answer a majority was last known to follow the keeper, if it says so.
@@ -75,8 +81,11 @@ class Follower {
   std::optional<Clock::duration> age_of_majority_;
   wire::RankSet joiners_;
   bool owes_a_report_ = false;
+  bool has_acted_ = false;  ///< On all its changes, since they were backed in the last answer.
   bool knows_a_sure_keeper_ = false;
   std::uint64_t backed_ = 0;
+  std::uint64_t own_change_ = 0;  ///< The one that has let this process in, if it is no founder.
+  std::optional<Clock::time_point> ousted_since_;  ///< By a change that is not backed.
   std::uint64_t taken_view_ = 0;
   std::uint64_t ended_view_ = 0;
 };

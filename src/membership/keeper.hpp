@@ -53,6 +53,8 @@ class Keeper {
   /// Whether the job has gone on with another keeper, and without entries that this one has made.
   /// A new keeper in its place can learn the log from the ranks, unless a folder has those too.
   [[nodiscard]] bool is_obsolete() const { return is_obsolete_; }
+  /// See `LastCopies`.
+  [[nodiscard]] bool misses_a_part() const { return desk_.misses_a_part(Clock::now()); }
   [[nodiscard]] std::uint16_t port() const;
   [[nodiscard]] const std::optional<Entry>& abort() const { return desk_.log().abort(); }
 

@@ -281,6 +281,7 @@ std::optional<Reply> KeeperLine::send_anew(const Request& request,
   if (is_another) lifeline_.reset();
   if (is_direct_) {
     answered_at_ = tried_first_ = call.remote;
+    direct_keeper_ = life;
   } else if (welcome_.may_have_a_successor) {
     // A relay does not say where it found this keeper, and wins every race against a dead address.
     if (is_another && tried_first_ == answered_at_) sure_at_ = {};
@@ -311,6 +312,9 @@ Reply KeeperLine::send(const Request& request, const Relays& relays) {
     }
     const Clock::duration left = std::max(timeout_ - (Clock::now() - began), timeout_ * 2 / 3);
     if (!reply) reply = send_anew(request, endpoints ? *endpoints : resolve(), relays, left);
+    // The request may have retired the very rank that relayed it.
+    if (!reply && !line_ && !is_direct_)
+      reply = send_anew(request, resolve(), relays, timeout_ / 2);
     // The link may pass only small packets.
     if (!reply && line_ && is_direct_ && !relays.members.empty())
       reply = send_anew(request, {}, relays, timeout_ / 2);

@@ -67,6 +67,10 @@ class KeeperLine {
   [[nodiscard]] std::uint64_t keeper() const { return asked_keeper_; }
   /// Where the keeper last answered a direct call. All zeros if it has not.
   [[nodiscard]] const wire::Endpoint& answered_at() const { return answered_at_; }
+  /// The same, but all zeros if another keeper has answered since, through a relay.
+  [[nodiscard]] wire::Endpoint address_for_others() const {
+    return keeper_ == direct_keeper_ ? answered_at_ : wire::Endpoint{};
+  }
   /// How long an answer takes, at least.
   [[nodiscard]] Clock::duration call_time() const { return std::ranges::min(call_times_); }
   /// For the keeper that has just answered. Unless its following is full, this asks the others
@@ -120,6 +124,7 @@ class KeeperLine {
   bootstrap::RpcLoop rpc_;
   Clock::duration timeout_;
   wire::Endpoint answered_at_{};
+  std::uint64_t direct_keeper_ = 0;  ///< The one that answered there.
   wire::Endpoint tried_first_{}, sure_at_{};
   bool must_look_ = true;  ///< The next request goes to addresses that are read anew.
   Clock::time_point next_search_{};

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "membership/arbiter.hpp"
+#include "membership/last_copies.hpp"
 
 namespace landfall::membership {
 
@@ -20,6 +21,24 @@ Mandate::Mandate(const Job& job, std::uint64_t identity, Origin origin, OwnHost 
       is_sure_(origin != Origin::storage),
       has_had_a_keeper_(is_sure_) {}
 
+/// The keeper that the rank follows may have taken over, so this one must win the ranks anew.
+void Mandate::outbid(const wire::ViewReport& report, Clock::time_point now) {
+  if (report.keeper == identity_ || report.term < term_) return;
+  term_ = report.term + 1;
+  is_sure_ = is_launchers_;
+  sure_since_ = now;
+  // One that has ended here has followed no other keeper since its pledge.
+  absl::erase_if(pledges_, [](const auto& each) { return !each.second.is_final; });
+  joining_.clear();
+  next_count_ = {};
+  answered_since_.reset();
+}
+
+/// The rank drops what sets it apart only for a keeper that is sure in a higher term than its own.
+void Mandate::note_other_log(const wire::ViewReport& report, Clock::time_point now) {
+  if (is_sure_) outbid(report, now);
+}
+
 bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire::ViewReport& report,
                    Clock::time_point now) {
   // A replacement may have met a keeper that the founders have never needed.
@@ -28,17 +47,7 @@ bool Mandate::take(const wire::Member& sender, std::uint64_t length, const wire:
   follows_a_sure_keeper_ |= report.knows_a_sure_keeper;
   backed_ = std::max(backed_, std::min(report.backed, job_.changes()));
   joining_.erase(sender.life);
-  if (report.keeper != identity_ && report.term >= term_) {
-    // That keeper may have taken over, so this one must win the ranks anew.
-    term_ = report.term + 1;
-    is_sure_ = is_launchers_;
-    sure_since_ = now;
-    // One that has ended here has followed no other keeper since its pledge.
-    absl::erase_if(pledges_, [](const auto& each) { return !each.second.is_final; });
-    joining_.clear();
-    next_count_ = {};
-    answered_since_.reset();
-  }
+  outbid(report, now);
   if (report.keeper != identity_ || report.term != term_) return false;
   // A command has written that to another copy of the folder, which may get a keeper too.
   if (!is_sure_ && report.knows_more && !report.knows_a_sure_keeper) return false;
@@ -198,8 +207,7 @@ bool Mandate::awaits_an_outages_end(Clock::time_point now) {
   }
   if (others.size() < 2 || elsewhere_over_here < 0) return false;
   alone_since_ = alone_since_.value_or(now);
-  // As long as a launcher waits for a silent host.
-  return now - *alone_since_ < 5 * std::max<Clock::duration>(longest_timeout_, 6s);
+  return now - *alone_since_ < longest_outage(longest_timeout_);
 }
 
 Stance::Kind Mandate::stance_of(const wire::Member& process, Clock::time_point now) const {
@@ -259,17 +267,15 @@ std::vector<wire::Standing> Mandate::census(Clock::time_point heard_since) const
 
 std::optional<Entry> Mandate::permit(std::optional<Entry> decision, Clock::time_point now) {
   lacks_a_majority_ = false;
-  if (!decision || decision->kind == Entry::Kind::finish) return decision;
+  if (!decision) return decision;
   const bool retires = decision->kind == Entry::Kind::retire;
   Lives going;
   for (const wire::Member& member : retires ? decision->members : Roster{}) {
     if (!is_gone(member)) going.insert(member.life);
   }
-  const auto has_ended = [this](const wire::Member& each) { return ended_.contains(each.life); };
-  // An entry that cannot be backed would only set this log apart from a successor's.
-  const bool is_certain = retires && std::ranges::all_of(decision->members, has_ended);
-  lacks_a_majority_ = !is_certain && (!leaves_a_majority(*decision, going, now) ||
-                                      !hears_a_majority(now - longest_silence, going));
+  // Even an entry that is certainly true would only set this log apart from a successor's.
+  lacks_a_majority_ =
+      !leaves_a_majority(*decision, going, now) || !hears_a_majority(now - longest_silence, going);
   if (lacks_a_majority_ || (!going.empty() && awaits_an_outages_end(now))) return std::nullopt;
   if (retires && going.empty()) decision->number = Entry::witnessed;
   return decision;
@@ -376,7 +382,7 @@ wire::KeepersWord Mandate::word() const {
   if (!is_sure_)
     return {.term = term_, .standing = awaits_a_member_ ? Standing::unsure : Standing::gathering};
   return {.term = term_,
-          .backed = backed_,
+          .backed = is_launchers_ ? job_.changes() : backed_,
           .settled = is_launchers_ ? job_.transcript().length() : settled_,
           .standing = lacks_a_majority_ ? Standing::cut_off : Standing::sure};
 }

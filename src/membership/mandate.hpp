@@ -44,6 +44,8 @@ class Mandate {
   /// pledge to this keeper. Nothing else may be acted on.
   bool take(const wire::Member& sender, std::uint64_t length, const wire::ViewReport& report,
             Clock::time_point now);
+  /// A holder has reported, with a copy of the log that is no beginning of this one.
+  void note_other_log(const wire::ViewReport& report, Clock::time_point now);
   void note_lost_entries() { has_had_a_keeper_ = true; }
   void note_leases_until(Clock::time_point time) { sure_since_ = time; }
   /// The process has crashed or closed, and this keeper was the last to which it reported.
@@ -109,6 +111,7 @@ class Mandate {
   [[nodiscard]] Stance::Kind stance_of(const wire::Member& process, Clock::time_point now) const;
   [[nodiscard]] bool leaves_a_majority(const Entry& decision, const Lives& going,
                                        Clock::time_point now) const;
+  void outbid(const wire::ViewReport& report, Clock::time_point now);
   bool awaits_an_outages_end(Clock::time_point now);
   bool is_unkept(Clock::time_point now);
   void take_over(Clock::time_point now);

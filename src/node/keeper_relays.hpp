@@ -7,7 +7,7 @@
 
 namespace landfall::detail {
 
-/// From now on, this rank puts others through to that address.
+/// From now on, this rank puts others through to that address, or to none if it is all zeros.
 inline void relay_to_keeper(Core& core, const wire::Endpoint& keeper) {
   core.command([keeper](protocol::Engine& engine) {
     engine.host().tell_health([keeper](protocol::Health& health) { health.note_keeper(keeper); },

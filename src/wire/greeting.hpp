@@ -14,7 +14,7 @@
 // Greeting signed over the challenge's nonce, and the acceptor one signed over the dialler's.
 namespace landfall::wire {
 
-inline constexpr std::uint32_t version = 8;
+inline constexpr std::uint32_t version = 9;
 
 using Nonce = std::array<std::uint8_t, 16>;
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <tuple>
+#include <vector>
 
 #include "landfall/types.hpp"
 #include "wire/layout.hpp"
@@ -63,6 +64,17 @@ struct Acknowledgement {
   }
 };
 
+/// What a rank has in memory of the checkpoint that a commit names.
+struct KeptCopies {
+  std::uint64_t view = 0;  ///< Of the commit, as is `number`.
+  std::uint64_t number = 0;
+  std::uint64_t all_parts = 0;  ///< How many the checkpoint has.
+  std::vector<std::uint32_t> parts{};
+
+  bool operator==(const KeptCopies&) const = default;
+  static auto fields(auto& m) { return std::tie(m.view, m.number, m.all_parts, m.parts); }
+};
+
 /// What a rank tells the keeper.
 struct ViewReport {
   /// The ranks in these lists mean the processes that held them after so many changes.
@@ -74,7 +86,7 @@ struct ViewReport {
   std::uint32_t peer_timeout_ms = 0;
   RankSet unreachable{};
   RankSet closed{};
-  /// Those with which a session has failed since that view began. Only a ready rank lists them.
+  /// Those with which a session has failed since that view began.
   RankSet broken{};
   std::optional<Commit> commit{};
   std::uint64_t keeper = 0;   ///< The identity of the one to which the rank is pledged, or 0.
@@ -88,13 +100,14 @@ struct ViewReport {
   /// The keeper's round, once every holder that has not provably run since then is in the lists.
   std::uint64_t answered_round = 0;
   std::optional<Acknowledgement> acknowledgement{};
+  std::optional<KeptCopies> copies{};  ///< Only between views.
 
   bool operator==(const ViewReport&) const = default;
   static auto fields(auto& m) {
     return std::tie(m.changes, m.view, m.is_over, m.is_ready, m.peer_timeout_ms, m.unreachable,
                     m.closed, m.broken, m.commit, m.keeper, m.term, m.is_settling, m.call_ms,
                     m.uses_views, m.knows_a_sure_keeper, m.knows_more, m.backed, m.answered_round,
-                    m.acknowledgement);
+                    m.acknowledgement, m.copies);
   }
 };
 

@@ -14,11 +14,17 @@
  *
  * It checks that of any two logs that were backed or settled, one is a beginning of the other. An
  * excuse may undo a change that only the dead had, so with EXCUSES it checks only the settled.
+ * It also checks that a holder can follow any keeper that is sure in its term or a later one: that
+ * keeper's log has all that the rank has acted on, or will not drop. Otherwise a healthy rank is
+ * retired. Keepers append without asking anybody, since one may be replaced at any moment.
  *
  * Each of these switches removes one rule:
  *   NO_TERMS        A rank goes back to an earlier keeper.
  *   TRUST_OLD_LOG   A keeper that finds a founding in its storage is sure.
  *   TRUST_ANY_ENTRY It takes all the changes in its log for backed.
+ *   KEEP_CHANGES    A rank never drops a change, even one that is not backed.
+ *   ACT_UNBACKED    It acts on a change at once, and so drops what it cannot take back.
+ *   DROP_FOR_ANY    It drops entries for a keeper that is not sure.
  *   FIRST_TIES_WIN  Half of the founders are enough for a first keeper, with or without the lowest.
  * With SHOW_TAKEOVER it fails once a later keeper has settled a decision without all the founders.
  */
@@ -53,7 +59,7 @@
 #define ends_with_a_decision(log) (last_change(log) < length_of(log))
 #define count_of(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4))
 
-hidden byte one_history, nobody_takes_over;
+hidden byte one_history, holder_can_follow, acts_are_kept, nobody_takes_over;
 hidden byte at, counted, is_enough, in_favour, abstaining;
 hidden short offered;
 
@@ -167,11 +173,43 @@ inline take_answer() {
 #else
 #define may_call (term[r] <= k)
 #endif
+/* A newcomer's own entry is backed before it reports. */
+#define own_change(r) (named_by(copy[r], 0) == only(r) -> 1 : (named_by(copy[r], 1) == only(r) -> 2 : 3))
+#define backed_at(r) (r < FOUNDERS -> known_backed[r] : max(known_backed[r], own_change(r)))
+#ifdef KEEP_CHANGES
+#define kept_by(r) last_change(copy[r])
+#else
+#define kept_by(r) backed_at(r)
+#endif
+#ifdef ACT_UNBACKED
+#define acted_on_by(r) last_change(copy[r])
+#else
+#define acted_on_by(r) backed_at(r)
+#endif
+#ifdef DROP_FOR_ANY
+#define may_drop true
+#else
+#define may_drop has(sure, k)
+#endif
 #ifdef LATE_KEEPERS
 #define runs(k) (k > 0 && k < started)
 #else
 #define runs(k) (k < started)
 #endif
+
+/* Follower::take_refusal */
+inline drop() {
+  if
+  :: length_of(copy[r]) > kept_by(r) ->
+     check(acts_are_kept, length_of(copy[r]) > acted_on_by(r));
+     term[r] = k; copy[r] = start_of(copy[r], length_of(copy[r]) - 1)
+  :: else ->
+#ifndef EXCUSES
+     check(holder_can_follow, !has(sure, k) || !has(holders(log[k]), r));
+#endif
+     skip
+  fi
+}
 
 active proctype world() {
   byte r, k;
@@ -191,10 +229,7 @@ end:
              :: skip
              fi
           :: copy[r] != log[k] && begins(copy[r], log[k]) -> d_step { change_log(copy[r]) }
-          /* It drops a decision that a sure keeper has done without. */
-          :: !begins(log[k], copy[r]) && has(sure, k) && ends_with_a_decision(copy[r]) &&
-             !begins(copy[r], log[k]) ->
-             term[r] = k; copy[r] = start_of(copy[r], length_of(copy[r]) - 1)
+          :: !begins(log[k], copy[r]) && !begins(copy[r], log[k]) && may_drop -> d_step { drop() }
           :: skip
           fi
        :: k < started && started < KEEPERS && r <= length_of(log[k]) ->

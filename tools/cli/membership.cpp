@@ -64,6 +64,8 @@ void serve_until_obsolete(membership::Keeper& keeper) {
     if (is_first) fmt::print("LANDFALL_KEEPER={}\n", keeper.address());
     std::fflush(stdout);
     serve_until_obsolete(keeper);
+    // Its callers must see that the log which they have read, and the term, are gone.
+    settings.identity = membership::KeeperSettings().identity;
     std::fputs("landfall: the job has gone on with another keeper, so this one starts afresh\n",
                stderr);
   }

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -40,6 +41,13 @@ class ViewAgent {
   void ask_for_lease();
   void ask_for_view(Function<void(NextView)> callback);
   void commit(wire::Commit commit, Callback callback);
+  /// This process's copies of the checkpoint whose commit has that note, if it keeps any in memory.
+  using CopiesOf = std::function<std::optional<wire::KeptCopies>(std::string_view note)>;
+  /// It is called on the thread `lf-views`, between views.
+  void report_copies(CopiesOf copies_of) {
+    const std::scoped_lock lock(mutex_);
+    copies_of_ = std::move(copies_of);
+  }
   /// Fails what is pending, and all later requests, with `closed`.
   void stop();
   /// Whether a keeper has taken a report since the first request.
@@ -96,6 +104,7 @@ class ViewAgent {
   std::mutex mutex_;
   std::condition_variable changed_;
   Requests submitted_;
+  CopiesOf copies_of_;
   std::optional<wire::Endpoint> first_keeper_;
   bool has_tried_to_pledge_ = false;
   bool is_woken_ = false;

@@ -178,13 +178,23 @@ membership::Reply ViewAgent::Reporter::call_keeper(const membership::Request& ca
     } else if (std::holds_alternative<membership::reply::Mismatch>(answer)) {
       following_ = 0;
     }
-    if (line_->answered_at() != relays_to_)
-      relay_to_keeper(core_, relays_to_ = line_->answered_at());
+    if (line_->address_for_others() != relays_to_)
+      relay_to_keeper(core_, relays_to_ = line_->address_for_others());
     return answer;
   }
   own_desk_->answer(call, Clock::now());
   own_desk_->decide(Clock::now());
   return own_desk_->answer(call, Clock::now());
+}
+
+std::optional<wire::KeptCopies> ViewAgent::Reporter::list_copies() {
+  const std::optional<membership::Checkpoint>& last = follower_.job().checkpoint();
+  std::unique_lock lock(agent_.mutex_);
+  const CopiesOf copies_of = agent_.copies_of_;
+  lock.unlock();
+  std::optional<wire::KeptCopies> copies = last && copies_of ? copies_of(last->note) : std::nullopt;
+  if (copies) std::tie(copies->view, copies->number) = std::tie(last->view, last->number);
+  return copies;
 }
 
 bool ViewAgent::Reporter::send(const wire::ViewReport& report) {
@@ -194,6 +204,7 @@ bool ViewAgent::Reporter::send(const wire::ViewReport& report) {
   try {
     wire::ViewReport timed = report;
     if (line_) timed.call_ms = static_cast<std::uint32_t>(line_->call_time() / 1ms);
+    if (report.is_over || !requests_.askers.empty()) timed.copies = list_copies();
     answer = follower_.take(call_keeper(follower_.call_with(std::move(timed))));
     if (line_ && answer != Follower::Answer::behind)
       has_news_ = line_->find_a_better_keeper(following_, relays_);
@@ -205,6 +216,7 @@ bool ViewAgent::Reporter::send(const wire::ViewReport& report) {
   // A keeper that has just come back into reach has yet to hear from the others.
   if (std::exchange(was_unanswered_, false)) is_last_call_ = false;
   if (answer != Follower::Answer::taken) {
+    if (places_ && changes_ != follower_.job().changes()) take_places();  // It has dropped some.
     note_trouble(
         "the job's keeper does not have the log that this rank has followed, as after a restart "
         "of the keeper, and so cannot know who belongs to the job");
@@ -260,6 +272,11 @@ void ViewAgent::Reporter::note_trouble(const std::string& why) {
     fail_requests({ErrorCode::no_keeper, why});
 }
 
+void ViewAgent::Reporter::take_places() {
+  places_ = std::make_shared<const membership::Roster>(follower_.job().places());
+  changes_ = follower_.job().changes();
+}
+
 void ViewAgent::Reporter::follow_log() {
   if (const auto status = follower_.word().abort_status)
     return core_.command(
@@ -267,10 +284,12 @@ void ViewAgent::Reporter::follow_log() {
   const membership::Job& job = follower_.job();
   pass_on_notice();
   if (job.is_view_spent()) expect_departures();
-  if (!places_ || changes_ != job.changes()) {
-    places_ = std::make_shared<const membership::Roster>(job.places());
-    changes_ = job.changes();
-    core_.command([places = places_](Engine& engine) { engine.views().follow_log(*places); });
+  if (!places_ || changes_ != job.changes()) take_places();
+  if (followed_changes_ != changes_) {
+    if (follower_.is_backed()) followed_changes_ = changes_;
+    core_.command([places = follower_.places_to_act_on(Clock::now())](Engine& engine) {
+      engine.views().follow_log(places);
+    });
   }
   const char* const why = why_the_view_is_over(job);
   core_.command([ended = follower_.ended_view(), round = follower_.word().round, why,

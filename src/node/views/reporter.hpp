@@ -28,6 +28,8 @@ class ViewAgent::Reporter {
   /// Returns whether the keeper is catching up, so that the next call should come soon.
   bool send(const wire::ViewReport& report);
   membership::Reply call_keeper(const membership::Request& call);
+  std::optional<wire::KeptCopies> list_copies();
+  void take_places();
   void follow_log();
   void pass_on_notice();
   void expect_departures();
@@ -54,6 +56,7 @@ class ViewAgent::Reporter {
   /// The job's `places`, and its `changes` when they were taken.
   std::shared_ptr<const membership::Roster> places_;
   std::uint64_t changes_ = 0;
+  std::optional<std::uint64_t> followed_changes_;  ///< The engine has been told of so many.
   /// The keeper has answered since the program asked. Until then the present view goes on.
   bool may_regroup_ = false;
   bool uses_views_ = false;

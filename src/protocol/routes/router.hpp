@@ -43,7 +43,9 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   void note_trouble(Rank peer);
   void note_replaced(Rank rank);
   /// Where to put through those that ask for the job's keeper.
-  void note_keeper(const wire::Endpoint& endpoint) { keeper_ = endpoint; }
+  void note_keeper(const wire::Endpoint& endpoint) {
+    keeper_ = endpoint.port != 0 ? std::optional(endpoint) : std::nullopt;
+  }
   void accept(std::unique_ptr<Socket> socket);
   /// The peer cannot reach this rank, and asks for a connection for one of its dials.
   void call_back(Rank peer, Token dial, std::uint8_t card);

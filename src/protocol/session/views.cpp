@@ -157,7 +157,6 @@ void Views::list_the_missing(std::span<const wire::Member> holders, bool is_aski
     if (!peer.is_live() && peer.is_suspected() && has_lost(holder))
       report.unreachable.insert(holder.rank);
   }
-  if (!report.is_ready) return;
   for (const wire::Member& holder : holders) {
     if (!holder.is_vacancy() && broken_lives_.contains(holder.life))
       report.broken.insert(holder.rank);
@@ -203,7 +202,9 @@ void Views::await_newcomer(const wire::Member& holder) {
     // Each waits for the later ones, and calls from all ranks would only crowd out its own.
     for (auto& [rank, each] : newcomers_) each.since = context_.now();
   }
-  if (context_.now() - newcomer.since > context_.config.peer_timeout &&
+  // The log's word of it comes only once its entry is backed.
+  const bool is_known = !holder.supersedes(sessions_.newest_process_of(context_.peer(holder.rank)));
+  if (is_known && context_.now() - newcomer.since > context_.config.peer_timeout &&
       !joiners_.contains(holder.rank))
     sessions_.learn(holder);
 }

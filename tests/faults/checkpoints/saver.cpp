@@ -10,6 +10,7 @@
 //   empty=S               Step S has no blocks
 //   chdir=DIR             Changes to DIR after step 1
 //   fork=HOW              Forks while a save is pending; the children call `exit` or `_exit`
+//   patient=1             Asks again for a view after `no_keeper`
 //   hold=PATH             Waits before step S while PATH.S exists, and so for finish and end
 #include <sys/wait.h>
 #include <unistd.h>
@@ -160,6 +161,7 @@ int main(int argc, char** argv) try {
   for (;;) {
     const auto [error, view] =
         block_on<NextView>([&](auto then) { node.next_view(std::move(then)); });
+    if (error.code == ErrorCode::no_keeper && number("patient", 0)) continue;
     if (error) throw Exception(error.code, error.message);
     try {
       return work(view, checkpoints, number("parts", node.size()));

@@ -113,7 +113,7 @@ void Program::take_answer(const membership::Reply& answer, Time asked_at) {
           [since](protocol::Health& health) { health.note_keepers_word(since); }, false);
     });
   }
-  process_.post([places = follower_.job().places(), ended = follower_.ended_view(),
+  process_.post([places = follower_.places_to_act_on(world_.now()), ended = follower_.ended_view(),
                  round = follower_.word().round](Engine& engine) {
     engine.views().follow_log(places);
     engine.views().end_up_to(ended, "the keeper says so");

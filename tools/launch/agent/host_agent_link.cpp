@@ -83,7 +83,9 @@ void Agent::take(const Message& message) {
 }
 
 void Agent::keep_in_touch() {
-  if (silence_ > patience()) give_up("does not answer");
+  // After an outage, the supervisor gives the last hosts their time again.
+  if (silence_ > patience() && (silence_ > 2 * patience() || !ranks_.may_keep_copies()))
+    give_up("does not answer");
   if (succession_ && std::exchange(must_search_, false)) search_for_the_office(*succession_);
   if (is_supervisors_parent_ && !has_voters() && !setup_.is_detached()) search_for_an_elder();
   const bool is_heard = link_.is_open() && silence_ < longest_lull;

@@ -284,6 +284,10 @@ bool HostRanks::heeds_notices(Rank rank) {
   return children_.at(rank).notes.read(file_of(rank, "notes")).has(bootstrap::Note::heeds_notices);
 }
 
+bool HostRanks::may_keep_copies() {
+  return std::ranges::any_of(children_, [this](auto& each) { return heeds_notices(each.first); });
+}
+
 /// The supervisor tells all agents, since a host's new processes may have yet to say it themselves.
 void HostRanks::find_out_if_drainable() {
   if (is_job_drainable_ || setup_.is_task || !setup_.variables.contains("LANDFALL_RECOVERS"))

@@ -40,6 +40,8 @@ class HostRanks {
   [[nodiscard]] bool is_empty() const { return children_.empty(); }
   /// Whether it has lines that no supervisor has confirmed.
   [[nodiscard]] bool holds_output() const { return !unprinted_.empty(); }
+  /// Whether some rank here uses checkpoints, as far as its notes show.
+  [[nodiscard]] bool may_keep_copies();
 
  private:
   struct Stream {

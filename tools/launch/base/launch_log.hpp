@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <future>
@@ -61,6 +62,8 @@ class LaunchLog {
   [[nodiscard]] const membership::Job* job() const {
     return log_->jobs().empty() ? nullptr : &log_->jobs().back();
   }
+  /// Whether the keeper finds some part of a checkpoint in memory with no rank that it hears.
+  [[nodiscard]] bool misses_a_part() const { return *misses_a_part_; }
   /// Whether the keeper or the user has retired the rank since `retire` was last called for it.
   [[nodiscard]] bool is_retired_by_others(Rank rank) const;
 
@@ -91,6 +94,8 @@ class LaunchLog {
   std::map<Rank, Retirement> own_retirements_;
   /// About ranks that get no further process, and so right however late they are entered.
   std::deque<Step> owed_;
+  /// The keeper's thread sets it, and may outlive this object.
+  std::shared_ptr<std::atomic<bool>> misses_a_part_ = std::make_shared<std::atomic<bool>>();
   std::string address_;
   std::uint16_t port_ = 0;
   std::optional<Process> process_;

@@ -78,6 +78,7 @@ void Agents::serve(const std::stop_token& stop) {
     if (now < looked_at + tick) continue;
     // A pause of this process condemns no host.
     const auto since = std::min<Clock::duration>(now - std::exchange(looked_at, now), pulse_period);
+    look_for_an_outages_end();
     for (Place place = 0; place < seats_.size(); ++place) look_at(place, since);
     for (Observer* const observer : observers_) observer->on_tick(since);
     if (now < next_pulse) continue;
@@ -315,9 +316,21 @@ void Agents::take(Place place, const std::shared_ptr<Carrier>& carrier, const Me
 void Agents::note_heard(Place place, const std::shared_ptr<Carrier>& carrier, std::size_t bytes) {
   Seat& seat = seats_[place];
   if (seat.link.carrier() != carrier || bytes == 0) return;
-  seat.silence = {};
+  seat.silence = seat.shared_silence = {};
   seat.heard_bytes += bytes;
   if (seat.link.owes_a_confirmation()) seat.link.send_pulse();
+}
+
+/// A silence that most hosts have shared says nothing of the last to come back, whose ranks may
+/// have the last copies of a checkpoint. So their time begins anew, once.
+void Agents::look_for_an_outages_end() {
+  int silent_over_heard = 0;
+  for (Place place = 0; place < seats_.size(); ++place) {
+    if (is_present(place)) silent_over_heard += is_heard(place) ? -1 : 1;
+  }
+  if (!std::exchange(are_most_silent_, silent_over_heard > 0) || are_most_silent_) return;
+  const Clock::duration patience = std::chrono::seconds(setup().patience);
+  for (Seat& seat : seats_) seat.shared_silence = std::min(seat.silence, patience);
 }
 
 void Agents::look_at(Place place, Clock::duration since_last_look) {
@@ -328,7 +341,7 @@ void Agents::look_at(Place place, Clock::duration since_last_look) {
   if (status_) return;
   if (is_present(place)) {
     if (seat.closed_for > time_to_call_again) return give_up(place, {no_connection}, "it has gone");
-    if (seat.silence > std::chrono::seconds(setup().patience))
+    if (seat.silence - seat.shared_silence > std::chrono::seconds(setup().patience))
       give_up(place, {no_connection}, "it does not answer");
   } else if (seat.parent) {
     if (!seats_[*seat.parent].has_link) try_from_here(place);

@@ -146,6 +146,7 @@ class Agents {
     std::optional<Exit> commands_exit{};  ///< By that agent's word, after a goodbye.
     std::unique_ptr<RemoteStart> start{};
     Clock::duration silence{};
+    Clock::duration shared_silence{};  ///< The part of that until the end of an outage.
     Clock::duration closed_for{};
     std::optional<Clock::duration> next_try{};  ///< A silence, if the host may be rebooting.
     std::uint64_t heard_bytes = 0;
@@ -186,6 +187,7 @@ class Agents {
   [[nodiscard]] std::optional<Message> objection_to(const Hello& hello) const;
   void take(Place place, const std::shared_ptr<Carrier>& carrier, const Message& message);
   void note_heard(Place place, const std::shared_ptr<Carrier>& carrier, std::size_t bytes);
+  void look_for_an_outages_end();
   void look_at(Place place, Clock::duration since_last_look);
 
   // In agents_ending.cpp.
@@ -212,6 +214,7 @@ class Agents {
   std::optional<Process> step_;
   bool has_any_come_ = false;
   bool is_any_lost_ = false;
+  bool are_most_silent_ = false;
   Clock::duration time_to_come_;
   std::optional<int> status_;
   std::jthread thread_;

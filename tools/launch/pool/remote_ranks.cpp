@@ -148,6 +148,11 @@ void RemoteRanks::pass_on(int signal_number, bool ends_the_job) {
   }
 }
 
+bool RemoteRanks::is_heard(Rank rank) {
+  const std::scoped_lock lock(agents_.mutex());
+  return agents_.is_heard(ranks_[rank].berth.place);
+}
+
 bool RemoteRanks::is_silent(Rank rank) {
   const std::scoped_lock lock(agents_.mutex());
   const Place place = ranks_[rank].berth.place;

@@ -48,6 +48,7 @@ class RemoteRanks final : public Ranks {
   membership::MayFinish finish_gate() override;
   [[nodiscard]] bool has_refused_to_finish() const override { return output_.has_refused(); }
   [[nodiscard]] bool are_remote() const override { return true; }
+  bool is_heard(Rank rank) override;
   bool is_silent(Rank rank) override;
   bool may_have_begun(Rank rank) override;
   bool is_host_well(const Ending& ending) override;

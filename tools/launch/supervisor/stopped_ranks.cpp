@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "bootstrap/environment.hpp"
+#include "membership/last_copies.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -17,24 +18,40 @@ constexpr auto beyond_timeout = 2500ms;
 
 }  // namespace
 
-std::map<Rank, std::string> StoppedRanks::look(const std::set<Rank>& live, bool can_replace,
-                                               bool have_some_ended) {
+/// A restart that waits in `join` misses nobody, and would be left with no job to join.
+bool StoppedRanks::runs_as_a_member(Rank rank, const membership::Job* job) const {
+  if (!ranks_.is_heard(rank) || ranks_.stop_of(rank)) return false;
+  if (job == nullptr || rank >= job->size()) return true;
+  const wire::Member& process = job->roster()[rank];
+  if (!process.is_vacancy() && (job->view().number == 0 || job->is_in_view(process))) return true;
+  // With no holder left, the processes are founding the next stage.
+  return std::ranges::none_of(job->roster(), [&](auto& each) { return job->is_held(each.rank); });
+}
+
+std::map<Rank, std::string> StoppedRanks::look(const std::set<Rank>& live,
+                                               const Situation& situation) {
   if (Clock::now() < next_look_) return {};
   next_look_ = Clock::now() + period;
   std::erase_if(outlasting_,
                 [&](Rank rank) { return !live.contains(rank) || !ranks_.stop_of(rank); });
-  have_some_ended = have_some_ended || !outlasting_.empty();
+  const bool have_some_ended = situation.have_some_ended || !outlasting_.empty();
   std::map<Rank, std::chrono::milliseconds> stopped;
   for (const Rank rank : recovers_ || have_some_ended ? live : std::set<Rank>{}) {
     if (const auto timeout = ranks_.stop_of(rank))
       stopped[rank] = *timeout > 0ms ? *timeout : bootstrap::peer_timeout_from_environment();
   }
+  const membership::Job* const job = situation.job;
   const bool are_all = stopped.size() == live.size();
-  if (are_all ? !have_some_ended : !can_replace) stopped.clear();
+  const auto runs = [&](Rank rank) { return runs_as_a_member(rank, job); };
+  const bool may_kill =
+      are_all ? have_some_ended && (job == nullptr || !job->checkpoint() || job->is_past_its_work())
+              : !stopped.empty() && situation.can_replace && std::ranges::any_of(live, runs);
+  if (!may_kill) stopped.clear();
   std::erase_if(stopped_for_, [&](const auto& each) { return !stopped.contains(each.first); });
   std::map<Rank, std::string> overdue;
   for (const auto& [rank, timeout] : stopped) {
-    if ((stopped_for_[rank] += period) <= timeout + beyond_timeout) continue;
+    const Clock::duration more = situation.misses_a_part ? membership::longest_outage(timeout) : 0s;
+    if ((stopped_for_[rank] += period) <= timeout + beyond_timeout + more) continue;
     overdue[rank] =
         are_all ? fmt::format("only stopped ranks are left; ending rank {}", rank)
                 : fmt::format("rank {} does not answer, since it stays stopped; ending it", rank);

@@ -138,7 +138,9 @@ void Supervisor::end_stopped_ranks() {
   const bool can_replace =
       is_recovering() && restarts_.left() > 0 && (job == nullptr || !job->is_past_its_work());
   const bool have_some_ended = live_.size() + left_out_.size() < ranks_.size();
-  for (const auto& [rank, why] : stops_.look(live_, can_replace, have_some_ended)) {
+  const StoppedRanks::Situation situation{job, can_replace, have_some_ended,
+                                          log_ != nullptr && log_->misses_a_part()};
+  for (const auto& [rank, why] : stops_.look(live_, situation)) {
     say(why);
     ranks_.kill(rank);
   }

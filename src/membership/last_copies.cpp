@@ -1,0 +1,49 @@
+#include "membership/last_copies.hpp"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <utility>
+
+#include "membership/arbiter.hpp"
+
+namespace landfall::membership {
+
+bool LastCopies::is_of_the_last(const wire::KeptCopies& copies) const {
+  const std::optional<Checkpoint>& last = job_.checkpoint();
+  return last && last->view == copies.view && last->number == copies.number;
+}
+
+void LastCopies::take(const wire::Member& sender, wire::ViewReport& report, Clock::time_point now) {
+  Holder& holder = holders_[sender.rank];
+  holder = {sender.life, now, std::exchange(report.copies, {}).value_or(wire::KeptCopies{})};
+  if (!is_of_the_last(holder.copies)) return;
+  known_ = {holder.copies.view, holder.copies.number, holder.copies.all_parts};
+  longest_timeout_ = std::max<Clock::duration>(longest_timeout_,
+                                               std::chrono::milliseconds(report.peer_timeout_ms));
+}
+
+bool LastCopies::misses_a_part(Clock::time_point now, const Roster& going) const {
+  if (!is_of_the_last(known_)) return false;
+  wire::RankSet left_out;
+  for (const wire::Member& process : going) left_out.insert(process.rank);
+  absl::flat_hash_set<std::uint32_t> kept;
+  for (Rank rank = 0; rank < job_.size(); ++rank) {
+    const Holder& holder = holders_[rank];
+    if (job_.holds({.life = holder.life, .rank = rank}) && !left_out.contains(rank) &&
+        now - holder.heard_at < longest_silence && is_of_the_last(holder.copies))
+      kept.insert(holder.copies.parts.begin(), holder.copies.parts.end());
+  }
+  return kept.size() < known_.all_parts;
+}
+
+bool LastCopies::hold_back(const Entry& entry, Clock::time_point now) {
+  if (entry.kind == Entry::Kind::view) last_due_at_.reset();
+  if (entry.kind != Entry::Kind::retire || entry.number != Entry::unknown ||
+      !misses_a_part(now, entry.members))
+    return false;
+  if (!last_due_at_ || now - *last_due_at_ > longest_silence) due_since_ = now;
+  last_due_at_ = now;
+  return now - due_since_ < longest_outage(longest_timeout_);
+}
+
+}  // namespace landfall::membership
