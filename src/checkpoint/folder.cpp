@@ -8,17 +8,21 @@
 #include <random>
 
 #include "checkpoint/files.hpp"
+#include "checkpoint/signs.hpp"
 
 namespace landfall::checkpoint {
 namespace {
 
 namespace fs = std::filesystem;
 
-/// A seal is the image of this part. Its one block is the subject, with the origin as its key.
+/// A seal is the image of this part. Its first block is the subject, with the origin as its key. A
+/// second has the lineage, if that is not empty.
 constexpr PartId seal_part = UINT32_MAX;
 
 // In layout 1, all of a nonce was random.
 constexpr std::uint64_t layout_version = 3;
+/// Layout 4 adds only the names of superseded checkpoints. All others keep the version 3.
+constexpr std::uint64_t superseded_version = 4;
 constexpr unsigned random_bits = 40;
 
 std::optional<Entry> entry_named(const std::string& name) {
@@ -43,9 +47,22 @@ std::uint64_t layout_of(const Entry& entry) {
   return version >= 2 && version <= layout_version ? version : 1;
 }
 
-void make_folders(const fs::path& path) {
+std::uint64_t new_nonce_of(std::uint64_t version) {
+  std::random_device device;
+  const std::uint64_t random = std::uniform_int_distribution<std::uint64_t>()(device);
+  return version << random_bits | random >> (64 - random_bits);
+}
+
+void make_folder(const fs::path& path) {
   std::error_code error;
-  fs::create_directories(path, error);
+  fs::create_directory(path, error);
+  if (error == std::errc::no_such_file_or_directory) {
+    fail(
+        ErrorCode::try_again,
+        "cannot make {}, since the folder above it is missing: mount it, or make it if the work is "
+        "to start from the beginning",
+        path.string());
+  }
   if (error) fail_to("make", path, error.value());
 }
 
@@ -55,13 +72,15 @@ std::string Entry::name() const { return fmt::format("checkpoint-{}-{:016x}", nu
 
 bool has_layout_1(const Entry& entry) { return layout_of(entry) == 1; }
 
+bool is_superseded(const Entry& entry) {
+  return entry.number == 0 && entry.nonce >> random_bits == superseded_version;
+}
+
+bool is_name_of_an_entry(const std::string& name) { return entry_named(name).has_value(); }
+
 std::string name_of_start(Start start) { return fmt::format("checkpoint-start-{:016x}", start); }
 
-std::uint64_t new_nonce() {
-  std::random_device device;
-  const std::uint64_t random = std::uniform_int_distribution<std::uint64_t>()(device);
-  return layout_version << random_bits | random >> (64 - random_bits);
-}
+std::uint64_t new_nonce() { return new_nonce_of(layout_version); }
 
 fs::path Folder::path_of(const Entry& entry) const { return path_ / entry.name(); }
 
@@ -151,10 +170,14 @@ Survey Folder::examine_all(Listing listing, Errand& errand) const {
       if (older.fault == Survey::Fault::other_subject) continue;
       const bool is_sound = older.label.sequence > 0;
       // A job whose last seal was damaged while it ran must not leave two histories.
-      if (is_sound && !std::exchange(knows_history, true))
+      if (is_sound && !std::exchange(knows_history, true)) {
         survey.origin.history = older.origin.history;
-      const bool is_kin = (is_sound && older.origin.history == survey.origin.history) ||
-                          (has_layout_1(entry) && entry.number == next_in_series);
+        survey.lineage = older.lineage;
+      }
+      const bool is_ancestor =
+          is_sound && older.origin.history == survey.origin.history &&
+          older.lineage.run_at(entry.number) == survey.lineage.run_at(entry.number);
+      const bool is_kin = is_ancestor || (has_layout_1(entry) && entry.number == next_in_series);
       if (is_kin && has_layout_1(entry)) next_in_series = entry.number - 1;
       if (is_sound && !is_kin) {
         survey.rival = std::max(survey.rival, entry);
@@ -191,6 +214,13 @@ std::string Folder::find_gap(const Survey& survey, Errand& errand) const {
   const Entry& newest = survey.newest;
   for (const Entry& draft : survey.drafts) {
     if (survey.has_barred(draft)) continue;
+    if (newest.number == 0 && is_superseded(draft)) {
+      return fmt::format(
+          "{} is what was left of an old checkpoint, and the later one is missing: put that back, "
+          "or "
+          "remove this to start from the beginning",
+          path_of(draft).string());
+    }
     const Label label = label_in(draft, errand);
     // What has been withdrawn has another nonce in its name.
     if (label.sequence == 0 || label.nonce != draft.nonce) continue;
@@ -223,8 +253,8 @@ Survey Folder::examine(const Entry& entry, Errand& errand) const {
     if (error.code != ErrorCode::bad_checkpoint || has_later_format(image)) throw_if(error);
     return damage(error.message);
   }
-  if (seal.part != seal_part || seal.blocks.size() != 1 || seal.label.parts > max_parts ||
-      Entry::of(seal.label) != entry) {
+  if (seal.part != seal_part || seal.blocks.empty() || seal.blocks.size() > 2 ||
+      seal.label.parts > max_parts || Entry::of(seal.label) != entry) {
     return damage(path + " is not the seal of that checkpoint");
   }
   const auto text = seal.blocks.front().bytes.as<char>();
@@ -235,7 +265,12 @@ Survey Folder::examine(const Entry& entry, Errand& errand) const {
   }
   auto origin = std::bit_cast<Origin>(seal.blocks.front().key);
   if (has_layout_1(entry)) origin.history = static_cast<std::uint32_t>(entry.nonce);
-  return {.newest = entry, .label = seal.label, .origin = origin};
+  Lineage lineage;
+  auto turns =
+      seal.blocks.size() > 1 ? seal.blocks[1].bytes.as<std::byte>() : std::span<const std::byte>();
+  for (; turns.size() >= sizeof(Lineage::Turn); turns = turns.subspan(sizeof(Lineage::Turn)))
+    lineage.add(wire::load<Lineage::Turn>(turns));
+  return {.newest = entry, .label = seal.label, .origin = origin, .lineage = std::move(lineage)};
 }
 
 bool Folder::has(const Entry& entry) const { return is_there(path_of(entry)); }
@@ -250,9 +285,10 @@ std::vector<RestoredBlock> Folder::read(const Label& label, PartId part, Errand&
   return read_part(read_file(path, errand), label, part, path.string());
 }
 
-void Folder::make() const { make_folders(path_); }
+void Folder::make() const { make_folder(path_); }
 
-Start Folder::begin(std::span<const Start> starts) const {
+Start Folder::begin(std::span<const Start> starts, Errand& errand) const {
+  require_no_sign_of_a_save(path_, subject_, errand);
   // Under a sticky bit, another user's start outlasts `finish`, and so would shut out no twin.
   const auto own = std::ranges::find_if(
       starts, [this](Start start) { return is_this_users(path_ / name_of_start(start)); });
@@ -265,16 +301,20 @@ Start Folder::begin(std::span<const Start> starts) const {
   return start;
 }
 
-void Folder::make_draft(const Label& label) const { make_folders(path_of(Entry::draft_of(label))); }
+void Folder::make_draft(const Label& label) const { make_folder(path_of(Entry::draft_of(label))); }
 
 void Folder::write(const Label& label, PartId part, std::span<const SavedBlock> blocks,
                    Errand& errand) const {
   write_file(path_of(Entry::draft_of(label), part), {label, part, blocks}, errand);
 }
 
-void Folder::write_seal(const Label& label, Origin origin, Errand& errand) const {
-  const SavedBlock subject{.key = std::bit_cast<BlockKey>(origin), .bytes = subject_.text};
-  write(label, seal_part, {&subject, 1}, errand);
+void Folder::write_seal(const Label& label, Origin origin, const Lineage& lineage,
+                        Errand& errand) const {
+  std::vector<SavedBlock> blocks{{.key = std::bit_cast<BlockKey>(origin), .bytes = subject_.text}};
+  if (!lineage.turns.empty()) blocks.push_back({.bytes = std::as_bytes(std::span(lineage.turns))});
+  const std::uint32_t version = lineage.turns.empty() ? 1 : 2;
+  write_file(path_of(Entry::draft_of(label), seal_part), {label, seal_part, blocks, version},
+             errand);
 }
 
 void Folder::flush_draft(const Label& label) const {
@@ -315,8 +355,8 @@ void Folder::publish(const Label& label, Errand& errand) const {
   flush();
 }
 
-Entry Folder::withdraw(const Entry& entry) const {
-  const Entry withdrawn{0, new_nonce()};
+Entry Folder::withdraw(const Entry& entry, bool as_superseded) const {
+  const Entry withdrawn{0, new_nonce_of(as_superseded ? superseded_version : layout_version)};
   move_if_there(path_of(entry), path_of(withdrawn));
   return withdrawn;
 }

@@ -8,6 +8,7 @@
 
 #include "checkpoint/errand.hpp"
 #include "checkpoint/image.hpp"
+#include "checkpoint/lineage.hpp"
 #include "checkpoint/subject.hpp"
 
 namespace landfall::checkpoint {
@@ -24,6 +25,11 @@ struct Entry {
 };
 
 bool has_layout_1(const Entry& entry);
+/// Whether it is what a save has withdrawn of an older checkpoint, which shows that one had
+/// counted.
+bool is_superseded(const Entry& entry);
+
+bool is_name_of_an_entry(const std::string& name);
 
 /// The nonce of an empty file `checkpoint-start-HEX`, which stands for the checkpoint before the
 /// first. It belongs to no run. Without it, "not begun" and "finished" would look the same.
@@ -49,13 +55,14 @@ struct Survey {
   // From its seal.
   Label label{};
   Origin origin{};
+  Lineage lineage{};
 
   bool has_folder = false;
   std::vector<Start> starts{};
   std::vector<Entry> drafts{};
   std::vector<Entry> bars{};      ///< See `Folder::bar`.
-  std::vector<Entry> outdated{};  ///< All the rest, but for those of another subject or history.
-  Entry rival{};                  ///< One of this subject and another history, if there is any.
+  std::vector<Entry> outdated{};  ///< All the rest, but for rivals and those of another subject.
+  Entry rival{};                  ///< One of this subject that is no ancestor, if there is any.
   Error unreadable{};             ///< Why an older seal, which may be a rival's, could not be read.
 
   [[nodiscard]] bool has_barred(const Entry& draft) const {
@@ -85,14 +92,16 @@ class Folder {
   [[nodiscard]] std::vector<RestoredBlock> read(const Label& label, PartId part,
                                                 Errand& errand) const;
 
-  /// Makes the folder itself, if it is missing.
+  /// Makes the folder itself, if it is missing. A missing parent may be a missing mount, and
+  /// throws.
   void make() const;
-  /// Returns one of those starts, or else a new one, once it would survive a power cut.
-  [[nodiscard]] Start begin(std::span<const Start> starts) const;
+  /// Returns one of those starts, or else a new one, once it would survive a power cut. Throws at
+  /// any sign of an earlier save.
+  [[nodiscard]] Start begin(std::span<const Start> starts, Errand& errand) const;
   void make_draft(const Label& label) const;
   void write(const Label& label, PartId part, std::span<const SavedBlock> blocks,
              Errand& errand) const;
-  void write_seal(const Label& label, Origin origin, Errand& errand) const;
+  void write_seal(const Label& label, Origin origin, const Lineage& lineage, Errand& errand) const;
   /// Returns once all that this process has written to the draft would survive a power cut.
   void flush_draft(const Label& label) const;
   /// Throws unless this host sees those files of the draft, each with at least a header.
@@ -101,7 +110,7 @@ class Folder {
   void publish(const Label& label, Errand& errand) const;
 
   /// Makes the entry one that can never be published or restored, and returns its new name.
-  [[nodiscard]] Entry withdraw(const Entry& entry) const;
+  [[nodiscard]] Entry withdraw(const Entry& entry, bool as_superseded) const;
   /// For a draft that this user may not withdraw. Puts an empty file under the name that it is to
   /// get, unless it has that name already. A folder cannot be renamed onto a file.
   void bar(const Entry& name) const;

@@ -14,7 +14,7 @@ namespace {
 
 using Magic = std::array<char, 8>;
 constexpr Magic magic{'L', 'F', 'C', 'K', 'P', 'T', '\r', '\n'};
-constexpr std::uint32_t format_version = 1;
+constexpr std::uint32_t format_version = 2;
 constexpr std::size_t alignment = image_alignment;
 
 /// The index, the blocks and a checksum of all three follow it.
@@ -43,9 +43,10 @@ std::uint64_t crc64(std::span<const std::byte> bytes, std::uint64_t so_far) {
                          bytes.size());
 }
 
-ImageSource::ImageSource(const Label& label, PartId part, std::span<const SavedBlock> blocks)
+ImageSource::ImageSource(const Label& label, PartId part, std::span<const SavedBlock> blocks,
+                         std::uint32_t version)
     : part_(part), blocks_(blocks), size_(end_of_index(blocks.size())) {
-  wire::append(head_, wire::bytes_of(Header{magic, format_version, part, label, blocks.size()}));
+  wire::append(head_, wire::bytes_of(Header{magic, version, part, label, blocks.size()}));
   for (const SavedBlock& block : blocks) {
     wire::append(head_, wire::bytes_of(IndexEntry{block.key, block.bytes.bytes().size()}));
     size_ = aligned(size_) + block.bytes.bytes().size();
@@ -96,8 +97,8 @@ Contents read_image(const Pinned& image, std::string_view source) {
   require(bytes.size() >= sizeof(Header) + sizeof(std::uint64_t));
   const auto header = wire::load<Header>(bytes);
   require(header.magic == magic, "is damaged, or is not a checkpoint");
-  require(header.version == format_version,
-          fmt::format("has checkpoint format {}, and this release reads format {}", header.version,
+  require(header.version >= 1 && header.version <= format_version,
+          fmt::format("has checkpoint format {}, and this release reads up to {}", header.version,
                       format_version));
   const auto checksum = wire::load<std::uint64_t>(bytes.last(sizeof(std::uint64_t)));
   bytes = bytes.first(bytes.size() - sizeof checksum);

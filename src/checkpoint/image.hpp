@@ -39,7 +39,9 @@ inline constexpr std::size_t empty_image_bytes = 64;
 /// file behind one may be truncated at any moment.
 class ImageSource {
  public:
-  ImageSource(const Label& label, PartId part, std::span<const SavedBlock> blocks);
+  /// Version 2 has the same layout, and is that of a seal which names its lineage.
+  ImageSource(const Label& label, PartId part, std::span<const SavedBlock> blocks,
+              std::uint32_t version = 1);
   ImageSource(const ImageSource&) = delete;
 
   [[nodiscard]] std::size_t left() const { return size_ - taken_; }

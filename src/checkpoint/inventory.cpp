@@ -1,5 +1,6 @@
 #include "checkpoint/inventory.hpp"
 
+#include "checkpoint/shared_folder.hpp"
 #include "wire/handshake.hpp"
 #include "wire/layout.hpp"
 
@@ -14,6 +15,13 @@ struct Header {
 };
 
 }  // namespace
+
+bool tells_of_a_fresh_start(std::string_view note) {
+  if (!note.starts_with(found_note) || note.size() != found_note.size() + sizeof(Standing))
+    return false;
+  return wire::load<Standing>(std::as_bytes(std::span(note.substr(found_note.size()))))
+             .base.number == 0;
+}
 
 std::optional<Label> label_in(std::string_view note) {
   static_assert(saved_note.size() == two_levels_note.size());

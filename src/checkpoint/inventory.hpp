@@ -14,6 +14,10 @@ namespace landfall::checkpoint {
 inline constexpr std::string_view saved_note = "LFCKPT1 saved ";
 /// With both levels it is this, the label and the run's `Standing` in the folder.
 inline constexpr std::string_view two_levels_note = "LFCKPT3 saved ";
+/// Before the first save it is this and the standing, with the number 0.
+inline constexpr std::string_view found_note = "LFCKPT4 found ";
+/// Whether the note says that the run has found no checkpoint in its folder.
+bool tells_of_a_fresh_start(std::string_view note);
 /// Empty if the note is of any other commit.
 std::optional<Label> label_in(std::string_view note);
 /// The same. Otherwise it has the parts of that checkpoint which are among the `copies`.

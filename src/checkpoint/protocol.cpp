@@ -13,8 +13,6 @@ namespace {
 
 // A commit's note is that of a save, or this and an entry.
 constexpr std::string_view removing_note = "LFCKPT2 removing ";
-// Or this and a standing, before the first save. Its number is 0.
-constexpr std::string_view found_note = "LFCKPT4 found ";
 using membership::removing_commit;
 
 /// What follows `two_levels_note`.

@@ -217,14 +217,38 @@ Survey SharedFolder::survey_or_begin(Group& group) {
     if (group.leaders(found.fault) != Survey::Fault::none) return found;
     Start start = 0;
     group.by_leader([&] {
-      start =
-          on_disk([found](const Folder& folder, Errand&) { return folder.begin(found.starts); });
+      start = on_disk([found](const Folder& folder, Errand& errand) {
+        return folder.begin(found.starts, errand);
+      });
     });
     found = survey_on_all(group);
-    start_ = group.leaders(found.has_start(start) ? start : 0);
-    if (start_ != 0) return found;
+    start = group.leaders(found.has_start(start) ? start : 0);
+    if (start == 0 || (found.newest.number == 0 && !do_all_see(group, found, start))) continue;
+    start_ = start;
+    return found;
   }
   fail(ErrorCode::try_again, "another run keeps changing {}", path_.string());
+}
+
+/// A bare mount point is each host's own, so no work begins until the hosts are seen to share the
+/// folder. False if another run has taken the start away meanwhile.
+bool SharedFolder::do_all_see(Group& group, const Survey& found, Start start) {
+  const Error error = group.agree_on([&] {
+    if (found.has_start(start)) return;
+    on_disk([](const Folder& folder, Errand&) { folder.make(); });  // As in `claim`.
+    if (!survey().has_start(start)) fail_as_unseen(group);
+  });
+  if (!error) return true;
+  bool is_there = false;
+  group.by_leader([&] { is_there = survey().has_start(start); });
+  if (group.leaders(is_there ? 1 : 0) != 0) throw_if(error);
+  return false;
+}
+
+void SharedFolder::fail_as_unseen(const Group& group) const {
+  fail(ErrorCode::try_again,
+       "all hosts must share {}, but this one does not see what rank {} has put there",
+       path_.string(), group.rank_at(0));
 }
 
 void SharedFolder::require_usable(const Survey& found, const Group& group) {
@@ -237,7 +261,8 @@ void SharedFolder::require_usable(const Survey& found, const Group& group) {
     fail(ErrorCode::bad_checkpoint,
          "{} holds the checkpoints of two jobs that began apart{}, {} and {}: remove one of them",
          path_.string(),
-         has_layout_1(found.rival) ? ", or two backups of one job of release 0.4" : "",
+         has_layout_1(found.rival) ? ", or two backups of one job of release 0.4"
+                                   : ", or that went on apart from one checkpoint",
          found.newest.name(), found.rival.name());
   }
   if (found.fault == Survey::Fault::damage)
@@ -270,7 +295,7 @@ Label SharedFolder::locate(Group& group) {
   }
   known_ = base_ = found.newest;
   note_whole(found.label);
-  // A mount that all hosts lack looks the same.
+  // On one host, a mount point that was never mounted may look the same.
   if (base_.number == 0 && !std::exchange(has_told_of_fresh_start_, true) && group.leads()) {
     detail::log_warning(node_, fmt::format("{} holds no checkpoint, so the work starts from its "
                                            "beginning",
@@ -359,10 +384,7 @@ std::uint64_t SharedFolder::claim(Group& group, const Label& label) {
       folder.make();  // NFSv3 may still believe that the folder is missing, if it came so soon.
       return folder.has(Entry::draft_of(label));
     });
-    if (sees_draft) return;
-    fail(ErrorCode::try_again,
-         "all hosts must share {}, but this one does not see what rank {} has put there",
-         path_.string(), group.rank_at(0));
+    if (!sees_draft) fail_as_unseen(group);
   });
   by_leader_with_help(group, [&] {
     if (!found.drafts.empty()) {
@@ -373,6 +395,9 @@ std::uint64_t SharedFolder::claim(Group& group, const Label& label) {
     remove_spent_bars(found);
   });
   history_ = found.newest.number > 0 ? found.origin.history : run_ | 1;
+  lineage_ = found.lineage;
+  if (found.newest.number > 0 && !is_own(found, group))
+    lineage_.add({.first = found.newest.number + 1, .run = std::uint64_t{run_} + 1});
   previous_ = std::move(found.outdated);
   previous_starts_ = std::move(found.starts);
   if (found.newest.number > 0) previous_.push_back(found.newest);
@@ -405,12 +430,12 @@ void SharedFolder::write_and_publish(Group& group, Label& label, Share share,
     group.together([&] {
       if (share.parts.empty() && !group.leads()) return after_reading();
       const Origin origin{writer_in(group), history_};
-      on_disk([label, origin, is_called_off, share = std::move(share), seals = group.leads()](
-                  const Folder& folder, Errand& errand) {
+      on_disk([label, origin, lineage = lineage_, is_called_off, share = std::move(share),
+               seals = group.leads()](const Folder& folder, Errand& errand) {
         errand.heed(is_called_off);
         for (const PartId part : share.parts)
           folder.write(label, part, share.blocks_of(part), errand);
-        if (seals) folder.write_seal(label, origin, errand);
+        if (seals) folder.write_seal(label, origin, lineage, errand);
         folder.flush_draft(label);
       });
       after_reading();
@@ -462,6 +487,7 @@ void SharedFolder::require_no_successor(Group& group) {
 }
 
 void SharedFolder::remove_all(Group& group, const Entry& base) {
+  is_finishing_ = true;
   base_ = base.number > 0 ? base : Entry();
   if (base.number == 0) start_ = base.nonce;
   agree_on_subject(group);
@@ -540,10 +566,17 @@ void SharedFolder::erase(const std::vector<Entry>& withdrawn) {
 
 void SharedFolder::remove(const std::vector<Entry>& entries, Flush flush) {
   if (entries.empty()) return;
-  const auto [withdrawn, kept] = on_disk([entries, flush](const Folder& folder, Errand&) {
+  // What `finish` leaves must not keep the next job from starting.
+  const auto supersedes = [goes_on = !is_finishing_,
+                           has_base = base_.number > 0](const Entry& entry) {
+    return goes_on && (is_superseded(entry) || (entry.number > 0 && has_base));
+  };
+  const auto [withdrawn,
+              kept] = on_disk([entries, flush, supersedes](const Folder& folder, Errand&) {
     std::pair<std::vector<Entry>, Error> result;
     for (const Entry& entry : entries) {
-      if (Error error = error_of([&] { result.first.push_back(folder.withdraw(entry)); }))
+      if (Error error =
+              error_of([&] { result.first.push_back(folder.withdraw(entry, supersedes(entry))); }))
         result.second = std::move(error);
     }
     if (flush == Flush::yes && !result.first.empty()) folder.flush();

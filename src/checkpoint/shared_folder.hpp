@@ -77,6 +77,7 @@ class SharedFolder {
   Survey survey();
   Survey survey_on_all(Group& group);
   Survey survey_or_begin(Group& group);
+  bool do_all_see(Group& group, const Survey& found, Start start);
   void require_usable(const Survey& found, const Group& group);
   [[nodiscard]] std::uint32_t writer_in(const Group& group) const;
   [[nodiscard]] bool is_own(const Survey& survey, const Group& group) const;
@@ -86,6 +87,7 @@ class SharedFolder {
   /// Runs steps in which the leader alone may find the folder lost, and asks all members if it
   /// does.
   void with_a_second_opinion(Group& group, const std::function<void()>& steps);
+  [[noreturn]] void fail_as_unseen(const Group& group) const;
   [[noreturn]] void fail_as_unshared(const Group& group, const std::string& name) const;
   [[noreturn]] void fail_as_overtaken(const Survey& survey) const;
   [[noreturn]] void fail_as_taken_in_save() const;
@@ -119,6 +121,7 @@ class SharedFolder {
   std::uint32_t run_;  ///< Random, and the same in all processes of this run and of its resumes.
   std::uint64_t earlier_views_;
   std::uint32_t history_ = 0;  ///< Of the leader's present save.
+  Lineage lineage_;            ///< Likewise.
   Start start_ = 0;            ///< What this run found or made in place of a checkpoint.
   Entry base_{};
   Entry
@@ -133,6 +136,7 @@ class SharedFolder {
   std::optional<std::uint64_t> step_;
   bool has_tried_to_save_ = false;
   bool has_saved_ = false;
+  bool is_finishing_ = false;
   bool has_flushed_parents_ = false;
   bool has_told_of_fresh_start_ = false;
   bool has_warned_of_leftover_ = false;

@@ -379,13 +379,15 @@ TEST_F(InAFolder, OneTornOrMissingFileFailsEveryMember) {
   EXPECT_THAT(job.restore(), all_fail_with(ErrorCode::bad_checkpoint, "part-1: No such file"));
 }
 
-TEST_F(InAFolder, ASaveFailsIfTheFolderIsNotShared) {
+TEST_F(InAFolder, NoWorkBeginsIfTheFolderIsNotShared) {
   Job job(2, [&](Rank rank) {
     return CheckpointOptions{folder_.path() / std::to_string(rank), "a test"};
   });
-  EXPECT_THAT(job.restore(), all_succeed());
-  EXPECT_THAT(job.save(10), all_fail_with(ErrorCode::save_skipped, "all hosts must share"));
-  job.expect_to_resume_from(0);
+  EXPECT_THAT(job.restore(), all_try_again("all hosts must share"));
+  EXPECT_THAT(job.save(10), all_try_again("nothing is saved"));
+  fs::remove(folder_.path() / "1");
+  fs::create_directory_symlink("0", folder_.path() / "1");
+  job.start_and_save(10);
 }
 
 TEST_F(InAFolder, AFailedWriteCostsOnlyThatCheckpoint) {

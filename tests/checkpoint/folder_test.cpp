@@ -9,10 +9,11 @@ namespace landfall::test::saving {
 namespace {
 
 TEST_F(InAFolder, ASaveByTheLeaderAloneFailsIfTheFolderIsNotShared) {
-  Job job(2, [&](Rank rank) {
-    return CheckpointOptions{folder_.path() / std::to_string(rank), "a test"};
-  });
+  const fs::path link = folder_.path() / "link";
+  fs::create_directory_symlink(options_.folder, link);
+  Job job(2, [&](Rank rank) { return rank == 1 ? CheckpointOptions{link, "a test"} : options_; });
   EXPECT_THAT(job.restore(), all_succeed());
+  fs::remove(link);
   EXPECT_THAT(job.errors_of([&](Rank rank, auto done) {
     job.members.at(rank).save(1, std::vector<SavedBlock>(rank == 0 ? 1 : 0), done);
   }),
@@ -276,10 +277,57 @@ TEST_F(InAFolder, ADraftBeyondTheNextCheckpointIsNamedAndKept) {
   Job(2, options_).expect_to_resume_from(30);
 }
 
+TEST_F(InAFolder, ACheckpointOneLevelDownForbidsAFreshStartUnlessItIsAnotherJobs) {
+  const fs::path below = fs::path(options_.folder) / "below";
+  fs::create_directory(options_.folder);
+  Job(2, CheckpointOptions{below, "another test"}).start_and_save(10);
+  Job(2, options_).expect_to_resume_from(0);
+  EXPECT_THAT(Job(2, CheckpointOptions{options_.folder, "another test"}).restore(),
+              all_refuse("below does: give that"));
+  fs::rename(fs::directory_iterator(below)->path(), below.string() + ".old");
+  EXPECT_THAT(Job(2, options_).restore(), all_refuse("a checkpoint under another name"));
+}
+
+TEST_F(InAFolder, WhatASaveCouldNotDeleteBarsNoJobAfterFinish) {
+  Job job(2, options_);
+  job.start_and_save(10);
+  {
+    const FileHook hook(options_.folder, refusing({"remove"}));
+    EXPECT_THAT(job.save(20), all_succeed());
+    EXPECT_THAT(job.finish(), all_succeed());
+  }
+  Job(2, options_).start_and_save(1);
+}
+
+TEST_F(InAFolder, ABackupThatDeletesNothingIsRefusedOnlyIfItHasAnAbandonedBranch) {
+  const CheckpointOptions backup{folder_.path() / "backup", options_.subject};
+  const auto go_on = [&](std::uint64_t from, std::uint64_t to) {
+    Job job(2, options_);
+    job.expect_to_resume_from(from);
+    while (from < to) {
+      ASSERT_THAT(job.save(++from), all_succeed());
+      fs::copy(options_.folder, backup.folder, fs::copy_options::recursive);
+    }
+  };
+  go_on(0, 2);
+  go_on(2, 3);
+  const fs::path early = folder_.path() / "early";
+  fs::copy(options_.folder, early, fs::copy_options::recursive);
+  go_on(3, 6);
+  Job(2, backup).expect_to_resume_from(6);
+
+  fs::remove_all(options_.folder);
+  fs::rename(early, options_.folder);
+  for (const auto& [from, to] : {std::pair(3, 4), std::pair(4, 8)}) {
+    go_on(from, to);
+    EXPECT_THAT(Job(2, backup).restore(), all_refuse("went on apart from one checkpoint"));
+  }
+}
+
 TEST_F(InAFolder, ARelativePathStaysWhereItWas) {
   const fs::path before = fs::current_path();
   fs::current_path(folder_.path());
-  Job job(2, CheckpointOptions{"new/folder", options_.subject});
+  Job job(2, CheckpointOptions{"saves", options_.subject});
   const TemporaryFolder elsewhere;
   fs::current_path(elsewhere.path());
   job.start_and_save(10);

@@ -45,7 +45,7 @@ class Format : public testing::Test {
   void write_draft(const Label& name) {
     folder_.make_draft(name);
     for (const PartId part : {0, 1}) folder_.write(name, part, blocks_, errand_);
-    folder_.write_seal(name, {7, 1}, errand_);
+    folder_.write_seal(name, {7, 1}, {}, errand_);
   }
   void write_whole(const Label& name) {
     write_draft(name);
@@ -99,8 +99,8 @@ TEST_F(Format, EveryFlippedBitAndEveryOtherLengthIsRefused) {
 
 TEST_F(Format, ALaterVersionIsNamed) {
   Bytes bytes = image();
-  bytes[8] = std::byte{2};
-  EXPECT_THAT([&] { read_image(pinned(bytes), "it"); }, is_refused_with("has checkpoint format 2"));
+  bytes[8] = std::byte{3};
+  EXPECT_THAT([&] { read_image(pinned(bytes), "it"); }, is_refused_with("has checkpoint format 3"));
 }
 
 TEST_F(Format, AFolderOfVersionOneStillOpens) {
@@ -147,7 +147,7 @@ TEST_F(Format, RemovingSparesNewerCheckpointsAndTheUsersFiles) {
   write_whole(later);
   std::ofstream(path_.path() / "checkpoint-1-notes") << "mine";
   for (const Entry& entry : folder_.survey(errand_).outdated)
-    folder_.erase(folder_.withdraw(entry));
+    folder_.erase(folder_.withdraw(entry, /*as_superseded=*/true));
   EXPECT_FALSE(exists(file("")));
   EXPECT_TRUE(exists(path_.path() / "checkpoint-1-notes"));
   EXPECT_EQ(newest_in(folder_), later);

@@ -182,7 +182,7 @@ class InAFolder : public testing::Test {
   }
 
   TemporaryFolder folder_;
-  CheckpointOptions options_{folder_.path() / "new/folder", "a test"};
+  CheckpointOptions options_{folder_.path() / "saves", "a test"};
 };
 
 }  // namespace landfall::test::saving

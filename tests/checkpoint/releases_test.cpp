@@ -54,7 +54,9 @@ TEST_F(Released, EachFolderOpensWhole) {
                           {"release-0.5/two-programs", "master", 3},
                           {"release-0.5/two-programs", "worker", 3},
                           {"release-0.5/killed-in-first-save", "survey 7", 0},
-                          {"release-0.5/killed-in-save", "survey 7", 2}}) {
+                          {"release-0.5/killed-in-save", "survey 7", 2},
+                          {"release-0.6/killed-in-removal", "survey 7", 3},
+                          {"release-0.6/killed-in-finish", "survey 7", 0}}) {
     SCOPED_TRACE(old.name);
     copy(old.name, old.subject);
     expect_to_go_on_from(old.step);

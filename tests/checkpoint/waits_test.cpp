@@ -43,7 +43,7 @@ class WithAHungDisk : public InAFolder {
   Job job_{2, options_, [warnings = warnings_](Options& options) {
              options.warn_after = 1s;
              options.log_sink = [warnings](LogLevel, std::string_view text) {
-               if (text.find("new/folder") != std::string::npos) warnings(std::string(text));
+               if (text.find("/saves") != std::string::npos) warnings(std::string(text));
              };
            }};
 };

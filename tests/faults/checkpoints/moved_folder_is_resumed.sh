@@ -12,7 +12,7 @@ try() {
   true
 }
 stories() {
-  mount_clients "$version" fine && mkdir "/client/login/$version" || return
+  mount_clients "$version" fine && mkdir -p "/client/login/$version/runs" || return
   local top=/client/login/$version runs=/client/login/$version/runs path
   try first to=1 && cp -r "$runs/17" "$top/backup" && try again to=2 || return
   mv "$runs"/{17,kept} && try moved to=3 finish=1 && ls "/srv/fine/$version/runs/kept" >"$version-kept.log" || return

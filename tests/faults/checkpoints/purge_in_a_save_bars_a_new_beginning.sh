@@ -4,6 +4,7 @@
 # more. The same command must then begin again, save and finish, with no step by hand.
 source "$(dirname "$0")/../harness/disks.sh"
 build saver
+mkdir shared
 build_disk_fault
 touch hold.3 hold.4
 fault 0 stop flush 1

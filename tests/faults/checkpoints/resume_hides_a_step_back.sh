@@ -4,6 +4,7 @@
 source "$(dirname "$0")/../harness/disks.sh"
 build ../launcher/wave -O2 -lm
 build_disk_fault
+mkdir shared
 export WAVE_ROWS=4 WAVE_WIDTH=256 WAVE_NAP_US=20000 WAVE_SAVE=5 WAVE_STEPS=80 WAVE_FOLDER_EVERY_MS=3600000
 is_in_folder() { [[ -n $(find "$WAVE_FOLDER" -name 'checkpoint-[1-9]*') ]]; }
 kill_ranks() { control || sed -n 's/.* pid \([0-9]*\) starting/\1/p' "$1" | xargs kill -s KILL; }

@@ -7,7 +7,7 @@ control && own_disk none || own_disk 1
 program=("${apart[@]}" ./saver "folder=$work/shared/run" parts=1 all=1)
 run first.log -n 2 -- "${program[@]}" to=1
 if ! has first.log 'saved step 1'; then
-  ! control && has first.log 'failed: save_skipped' && holds "$(first first.log failed)"
+  ! control && has first.log 'failed: (save_skipped|try_again).*all hosts must share' && holds "$(first first.log failed)"
   broken "the first job saved nothing"
 fi
 run second.log -n 2 -- "${program[@]}"

@@ -10,6 +10,7 @@
 
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/text.hpp"
+#include "checkpoint/inventory.hpp"
 #include "launch/commands/detached.hpp"
 #include "launch/commands/job_finder.hpp"
 #include "launch/commands/remote_job.hpp"
@@ -78,16 +79,33 @@ std::optional<int> status_in(const fs::path& folder) {
       folder.string(), own_host()));
 }
 
-bool has_joined(const fs::path& folder) try {
+/// Empty until the job has joined.
+std::optional<membership::Transcript> entries_of_job(const fs::path& folder) try {
   Options job{.job_dir = job_dir_in(folder)};
   find_remote_job(job);
-  if (!job.job_dir.empty() && !fs::exists(job.job_dir)) return false;
+  if (!job.job_dir.empty() && !fs::exists(job.job_dir)) return std::nullopt;
   membership::Log log(job.job_dir.empty() ? membership::storage_of(job)
                                           : membership::storage_in_folder(job.job_dir));
   log.refresh();
-  return !log.jobs().empty();
+  if (log.jobs().empty()) return std::nullopt;
+  return log.jobs().front().transcript();
 } catch (const std::exception&) {
-  return false;  // It is still starting, or has just ended.
+  return std::nullopt;  // It is still starting, or has just ended.
+}
+
+/// A job with a checkpoint folder says so in its first commit. Any other may never make one.
+bool starts_afresh(const fs::path& folder) {
+  constexpr std::chrono::seconds time_to_restore{1};
+  for (const auto end = Clock::now() + time_to_restore; Clock::now() < end;
+       std::this_thread::sleep_for(look_period)) {
+    const auto entries = entries_of_job(folder);
+    for (std::uint64_t index = 0; entries && index < entries->length(); ++index) {
+      const membership::Entry entry = entries->at(index);
+      if (entry.kind == membership::Entry::Kind::commit)
+        return checkpoint::tells_of_a_fresh_start(entry.text);
+    }
+  }
+  return false;
 }
 
 /// Throws once nobody listens. A pulse shows that.
@@ -173,9 +191,15 @@ void attend_to_detached(const AgentSetup& setup, Carrier& carrier) {
   if (setup.errand == Errand::detach) {
     launch_in_background(setup);
     send_and_wait(carrier, {.kind = Kind::welcome, .number = 1});
-    while (!(status = status_in(folder)) && !has_joined(folder))
+    while (!(status = status_in(folder)) && !entries_of_job(folder))
       std::this_thread::sleep_for(look_period);
     if (!status && !setup.hosts.empty()) send_job_folder(folder, carrier);
+    if (!status && starts_afresh(folder)) {
+      send_and_wait(carrier, {.kind = Kind::output,
+                              .stream = 1,
+                              .text = "landfall: the checkpoint folder holds no checkpoint, so the "
+                                      "work starts from its beginning\n"});
+    }
   }
   if (status || setup.errand == Errand::attach)
     status = send_output(folder, setup.printed, carrier);

@@ -1,0 +1,92 @@
+#include "checkpoint/signs.hpp"
+
+#include <fcntl.h>
+#include <mntent.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <memory>
+
+#include "checkpoint/files.hpp"
+#include "checkpoint/folder.hpp"
+
+namespace landfall::checkpoint {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool lacks_its_mount(const fs::path& mount_point) {
+  struct statx status {};
+  if (::statx(AT_FDCWD, mount_point.c_str(), 0, 0, &status) != 0) return errno == ENOENT;
+  return (status.stx_attributes_mask & ~status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
+/// A bare mount point is a folder like any other, so only the system's own list can tell.
+void require_mounted(const fs::path& path) {
+  std::error_code unknown;
+  const fs::path real = fs::weakly_canonical(path, unknown);
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent(_PATH_MNTTAB, "re"), ::endmntent);
+  mntent entry{};
+  std::array<char, 4096> line{};
+  while (table && ::getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr) {
+    const fs::path above = fs::path(entry.mnt_dir).lexically_normal() / "";
+    if (above == "/" || !(real / "").string().starts_with(above.string())) continue;
+    if (lacks_its_mount(above)) {
+      fail(ErrorCode::try_again, "{} is in {} but is not mounted, so {} may hide a checkpoint",
+           entry.mnt_dir, _PATH_MNTTAB, path.string());
+    }
+  }
+}
+
+/// Whether it has the files of one, under whatever name.
+bool is_a_checkpoint(const fs::path& path, Errand& errand) {
+  return std::ranges::any_of(std::array{path / "sealed", path / "part-0"}, [&](const auto& file) {
+    Label label;
+    std::error_code unknown;
+    if (fs::is_regular_file(file, unknown))
+      error_of([&] { label = claimed_label(read_file(file, errand, empty_image_bytes)); });
+    return label.sequence > 0;
+  });
+}
+
+/// Other jobs and users may well have their folders in this one, and what cannot be read is theirs.
+bool holds_a_checkpoint(const fs::path& path, const Subject& subject, Errand& errand) {
+  Survey found;
+  error_of([&] { found = Folder(path, subject).survey(errand); });
+  return found.fault == Survey::Fault::damage ||
+         (found.fault == Survey::Fault::none && found.newest.number > 0);
+}
+
+}  // namespace
+
+void require_no_sign_of_a_save(const fs::path& path, const Subject& subject, Errand& errand) {
+  require_mounted(path);
+  if (is_a_checkpoint(path, errand)) {
+    fail(ErrorCode::bad_checkpoint,
+         "{} is itself a checkpoint: give the folder that holds it, where its name must be "
+         "checkpoint-NUMBER-HEX",
+         path.string());
+  }
+  for (const std::string& name : names_in(path).value_or(std::vector<std::string>())) {
+    const fs::path below = path / name;
+    errand.reach(below);
+    std::error_code unknown;
+    if (name == "." || name == ".." || is_name_of_an_entry(name) ||
+        !fs::is_directory(fs::symlink_status(below, unknown)))
+      continue;
+    if (is_a_checkpoint(below, errand)) {
+      fail(ErrorCode::bad_checkpoint,
+           "{} is a checkpoint under another name: give it back its own, or move it out of the "
+           "folder to start from the beginning",
+           below.string());
+    }
+    if (holds_a_checkpoint(below, subject, errand)) {
+      fail(ErrorCode::bad_checkpoint,
+           "{} holds no checkpoint, but {} does: give that as the folder, or move it away to start "
+           "from the beginning",
+           path.string(), below.string());
+    }
+  }
+}
+
+}  // namespace landfall::checkpoint
