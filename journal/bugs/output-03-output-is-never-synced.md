@@ -10,6 +10,6 @@ deputies looked only at `write`.
 **Fix.** Every verdict on output follows a sync, and a failed one is remembered. A deputy answers
 with a size only after its sync.
 
-**Test.** output/lost_result_keeps_the_checkpoint.sh.
+**Test.** output/lost_result_keeps_the_checkpoint.sh, and the two output/full_nfs_*.sh.
 
 **Cost.** A lasting job syncs each batch of lines, and each command syncs its output once.

@@ -8,7 +8,7 @@ were released.
 
 **Fix.** New deputies are chosen when the drain begins. It ends once two hosts that stay have all,
 or fails at its deadline. An agent that has had SIGTERM stays until it is dismissed, for 25 s at
-most.
+most. It keeps its vote meanwhile, or it would not hear of the next supervisor.
 
 **Test.** output/drain_takes_no_output_along.sh and output/notices_take_no_output_along.sh.
 

@@ -13,6 +13,7 @@ serve() {
   mkdir -p /run/rpcbind /var/lib/nfs/v4recovery /srv/{fine,coarse} /shared
   cp etc/* /etc/ && ln -s /proc/mounts /etc/mtab && touch /var/lib/nfs/{etab,rmtab}
   printf 'root:x:0:0::/:/bin/sh\n_rpc:x:100:0::/:/bin/false\n' >/etc/passwd
+  mkdir /etc/alternatives && ln -s /usr/bin/mawk /etc/alternatives/awk  # The launcher needs it.
   mkfs.ext4 -q -I 256 /dev/ram0 && mount /dev/ram0 /srv/fine
   mkfs.ext4 -q -I 128 /dev/ram1 && mount /dev/ram1 /srv/coarse
   mount -t nfsd nfsd /proc/fs/nfsd && rpcbind

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# The five hosts that keep a detached job's folder get SIGTERM, and the links to the others are slow. Each is switched off as soon as
-# its agent has gone. Every line must be left.
+# The five hosts that keep a detached job's folder get SIGTERM, and the links to the others are slow. The supervisor's has only a
+# short notice, and each other is switched off as soon as its agent has gone. Every line of the hosts that stay must be left.
 source "$(dirname "$0")/../harness/tellers.sh"
 with_tellers <<'END'
 make_disks(9)
@@ -14,12 +14,15 @@ for host in others:
     sh(f"tc qdisc add dev v{host} root tbf rate 16mbit burst 32kb latency 20ms")
 agents = {host: int(sh(f"ps -o ppid= {solver}")) for host in keepers for solver in pids(host) if read(f"/proc/{solver}/comm") == "teller\n"}
 sh(f"kill -s TERM {' '.join(map(str, agents.values()))}")
-for host in keepers:
-    within(30, lambda: not Path(f"/proc/{agents[host]}/cwd").exists())
+need(within(20, lambda: not any(Path(f"/proc/{process_of(rank)}").exists() for rank in (0, 3, 6, 9, 12))), "the ranks have not left")
+power_off(0)
+for host in keepers[1:]:
+    if not within(20, lambda: not Path(f"/proc/{agents[host]}/cwd").exists()):
+        bug(f"the agent of host {host} has not been dismissed")
     power_off(host)
 need(take_steps(), "the job has not gone on")
 sh("for host in 1 3 5 7; do tc qdisc del dev v$host root; done")
 end()
-expect_all(*attach(), range(13))
+expect_all(*attach(), ranks=(1, 2, 4, 5, 7, 8, 10, 11))
 holds("every line is left")
 END

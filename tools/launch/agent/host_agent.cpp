@@ -71,9 +71,7 @@ bool Agent::is_done() const {
   if (status_) return link_.is_all_confirmed() || !link_.is_open() || silence_ > longest_lull;
   if (leaves_for_ == 0 || !ranks_.is_empty()) return false;
   if (!succession_) return link_.is_all_confirmed() || !is_welcome_;
-  if (awaits_its_output_ && leaving_for_ < time_to_drain_itself &&
-      (ranks_.holds_output() || copy_.is_needed()))
-    return false;
+  if (holds_output()) return false;
   const auto has_me = [this](const Voters& voters) {
     return voters.contains(setup_.place) && voters.at(setup_.place).life == hello_.life;
   };
@@ -81,6 +79,11 @@ bool Agent::is_done() const {
   return leaving_for_ > time_to_resign ||
          (!is_supervisors_parent_ && (link_.is_all_confirmed() || !is_welcome_) &&
           !has_me(ledger.voters()) && !has_me(ledger.earlier()));
+}
+
+bool Agent::holds_output() const {
+  return awaits_its_output_ && leaving_for_ < time_to_drain_itself &&
+         (ranks_.holds_output() || copy_.is_needed());
 }
 
 void Agent::obey(const Message& order) {

@@ -57,6 +57,8 @@ class Agent {
   };
 
   [[nodiscard]] bool is_done() const;
+  /// Whether it stays, although it is leaving, for lines or a copy that no other host may have.
+  [[nodiscard]] bool holds_output() const;
   /// Whether another supervisor could take over.
   [[nodiscard]] bool has_voters() const {
     return succession_ && !succession_->ledger().voters().empty();

@@ -30,8 +30,8 @@ void Agent::attend_to(Succession& succession, Clock::duration since) {
   }
   if (leaves_for_ == 0 || is_supervisors_parent_) return;
   if (ranks_.is_empty()) leaving_for_ += since;
-  // Only a voter hears at once of a next supervisor, which would have to print its lines.
-  if (ranks_.holds_output() && awaits_its_output_) return;
+  // Only a voter hears of a next supervisor, which would need that output.
+  if (holds_output()) return;
   // After a handover, its vote is needed first.
   if (has_resigned_ || !link_.is_open() || !is_welcome_in_term_) return;
   has_resigned_ = true;
