@@ -11,6 +11,7 @@
 namespace landfall::starpu_mpi {
 namespace {
 
+using starpu::detail::bytes_of;
 using starpu::detail::moves_in_place;
 using starpu::detail::pieces_of;
 
@@ -32,7 +33,7 @@ std::optional<Value> take_oldest(std::multimap<Key, Value>& all, const Key& key)
 
 void unpack(Packed packed, const Request& receive) {
   if (!moves_in_place(receive.handle)) return datatypes().unpack(std::move(packed), receive.handle);
-  const std::size_t expected = starpu_data_get_size(receive.handle);
+  const std::size_t expected = bytes_of(receive.handle);
   if (packed.bytes().size() != expected) {
     fail("rank {} sent {} bytes on tag {} for a handle of {}", receive.peer, packed.bytes().size(),
          receive.tag, expected);
@@ -64,8 +65,7 @@ struct Receiver::Arrival {
   }
 
   std::vector<MutableBuffer> make_buffer() {
-    if (receive && moves_in_place(receive->handle) &&
-        starpu_data_get_size(receive->handle) == size) {
+    if (receive && moves_in_place(receive->handle) && bytes_of(receive->handle) == size) {
       return pieces_of<MutableBuffer>(receive->handle);
     }
     return {MutableBuffer(memory.emplace(size).bytes())};

@@ -102,7 +102,6 @@ void Folding::combine(std::span<std::byte> lower, std::span<const std::byte> hig
   if (lower.empty()) return;
   Combiner& combiner = request_.combiner;
   const std::size_t count = lower.size() / combiner.element_bytes;
-  if (request_.needs_a_worker()) return combiner.combine(lower.data(), higher.data(), count);
   // Several members work out the same sum, on threads that may round or flush in their own ways.
   std::fenv_t threads_own;
   std::fegetenv(&threads_own);

@@ -139,6 +139,19 @@ TEST(Allreduce, RoundsToNearestWhateverItsThreadsDo) {
   std::fesetround(FE_TONEAREST);
 }
 
+TEST(Allreduce, RoundsToNearestInAFunctionOnAWorkerToo) {
+  Nodes nodes(2);
+  nodes.pool(1).submit([] { std::fesetround(FE_UPWARD); });
+  const auto posted = on_each(2, [&](Rank rank) {
+    return allreduce(nodes[rank].collectives(), std::vector{rank == 0 ? 1 : 1e-20},
+                     std::plus<double>());
+  });
+  for (const Transfer& sum : posted) EXPECT_THAT(result_of<double>(sum), ElementsAre(1));
+  const Inbox<int> rounding;
+  nodes.pool(1).submit([rounding] { rounding(std::fegetround()); });
+  EXPECT_EQ(rounding.next(), FE_UPWARD);
+}
+
 TEST(Allreduce, AndAllGatherReachEveryMemberOfALargeGroup) {
   constexpr Rank size = 67;
   Nodes nodes(size);

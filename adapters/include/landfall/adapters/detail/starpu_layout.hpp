@@ -16,11 +16,22 @@ inline bool moves_in_place(starpu_data_handle_t handle) {
          layout == STARPU_VOID_INTERFACE_ID;
 }
 
+/// StarPU's own count of a matrix's or a block's elements wraps at 2^32.
+inline std::size_t bytes_of(starpu_data_handle_t handle) {
+  const auto layout = starpu_data_get_interface_id(handle);
+  if (layout == STARPU_MATRIX_INTERFACE_ID)
+    return starpu_matrix_get_elemsize(handle) * starpu_matrix_get_nx(handle) *
+           starpu_matrix_get_ny(handle);
+  if (layout != STARPU_BLOCK_INTERFACE_ID) return starpu_data_get_size(handle);
+  return starpu_block_get_elemsize(handle) * starpu_block_get_nx(handle) *
+         starpu_block_get_ny(handle) * starpu_block_get_nz(handle);
+}
+
 /// The bytes of a layout that moves in place, without its padding.
 template <typename Buffer>
 std::vector<Buffer> pieces_of(starpu_data_handle_t handle) {
   const auto layout = starpu_data_get_interface_id(handle);
-  if (starpu_data_get_size(handle) == 0) return {};
+  if (bytes_of(handle) == 0) return {};
   auto* const first =
       static_cast<std::byte*>(starpu_data_handle_to_pointer(handle, STARPU_MAIN_RAM));
   const void* const place = starpu_data_get_interface_on_node(handle, STARPU_MAIN_RAM);
@@ -36,8 +47,8 @@ std::vector<Buffer> pieces_of(starpu_data_handle_t handle) {
     block.ldy = matrix.ld;
     block.elemsize = matrix.elemsize;
   }
-  if (block.ldy == block.nx && (block.nz <= 1 || block.ldz == block.nx * block.ny))
-    return {Buffer(first, starpu_data_get_size(handle))};
+  if (block.ldy == block.nx && (block.nz <= 1 || block.ldz == std::size_t{block.nx} * block.ny))
+    return {Buffer(first, bytes_of(handle))};
 
   std::vector<Buffer> lines;
   for (std::size_t z = 0; z < block.nz; ++z) {
