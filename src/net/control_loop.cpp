@@ -380,13 +380,21 @@ bool ControlLoop::are_movers_crowded() {
 }
 
 /// The closed engine fails whatever it is given, so late posts need no path of their own.
-void ControlLoop::run_after_end() {
+void ControlLoop::run_after_end(bool may_wait) {
+  constexpr int most_nested = 8;
   // The push is under the lock too, or a thread's later completion could overtake its earlier one.
   const std::lock_guard lock(after_end_);
-  mailbox_.run_all();
-  movers_.dispatch();
-  engine_.messaging().finish_late_work();
-  if (!delivered_after_end_.empty()) hand_out(std::move(delivered_after_end_), queue_);
+  // A chain of callbacks that run inside their posts would overflow the stack.
+  if (may_wait && nested_after_end_ >= most_nested) return void(has_late_posts_ = true);
+  ++nested_after_end_;
+  const absl::Cleanup leave = [this] { --nested_after_end_; };
+  do {
+    has_late_posts_ = false;
+    mailbox_.run_all();
+    movers_.dispatch();
+    engine_.messaging().finish_late_work();
+    if (!delivered_after_end_.empty()) hand_out(std::move(delivered_after_end_), queue_);
+  } while (has_late_posts_);
 }
 
 void ControlLoop::deliver(Batch batch) {
@@ -527,7 +535,7 @@ Job* ControlLoop::bind(Command& command) {
 }
 
 void ControlLoop::post(Job* job, bool can_wait) {
-  if (!mailbox_.post(job, can_wait)) run_after_end();
+  if (!mailbox_.post(job, can_wait)) run_after_end(/*may_wait=*/true);
 }
 
 bool ControlLoop::send_express(Operation& send) {

@@ -186,7 +186,8 @@ class ControlLoop final : public protocol::EngineHost {
   void gather(protocol::Duration last_sleep, std::size_t sockets);
   void add_movers_notice(Movers::EngineNotice notice, Rank peer);
   void wake();
-  void run_after_end();
+  /// A post that `may_wait` is left to an outer call, once they nest deeply.
+  void run_after_end(bool may_wait = false);
 
   static thread_local const ControlLoop* this_threads_loop_;
   /// Whether this thread has been woken for its turn, and has pushed nothing since.
@@ -239,6 +240,8 @@ class ControlLoop final : public protocol::EngineHost {
 
   std::recursive_mutex
       after_end_;  ///< A queue may run a callback inside `push`, and that may post.
+  int nested_after_end_ = 0;
+  bool has_late_posts_ = false;
   bool ended_ = false;
   Batch delivered_after_end_;
 };

@@ -102,7 +102,8 @@ void ControlLoop::post_urgent(UrgentLane& lane, Operation& operation) {
   const auto enqueue = [&] { mailbox_.add(&operation); };
   const bool is_pressing = lane.post(operation, enqueue, may_read);
   if (is_send) mailbox_.note_send_to(peer);
-  if (!mailbox_.note_post(can_wait && !is_pressing && paths.era() == era)) return run_after_end();
+  if (!mailbox_.note_post(can_wait && !is_pressing && paths.era() == era))
+    return run_after_end(/*may_wait=*/true);
   if (is_pressing && is_grouping_) mailbox_.end_pause();
   if (is_pressing) prompt_rescheduling(now);
 }

@@ -286,7 +286,8 @@ void Core::note_alarms() {
   struct Note final : net::Command {
     void apply(protocol::Engine& engine) override { engine.ledger().note_alarms(); }
   } note;
-  loop.post(note);  // The loop has ended, so it runs inside the call.
+  loop.post_notice(
+      static_cast<net::Command&>(note));  // The loop has ended, so it runs inside the call.
 }
 
 Sources Core::members() {

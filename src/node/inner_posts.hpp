@@ -83,7 +83,8 @@ SumThreads& sum_threads_of(const Channel& channel);
 /// False if touching these bytes of the program's may wait for a page.
 bool is_resident(const Channel& channel, std::span<const std::byte> bytes);
 /// Runs `work` on the control thread, in order with this thread's posts. Once the node is closed,
-/// it runs inside the call. Work that `can_wait` is left until something else wakes that thread.
+/// it runs inside the call, or inside the one that has led to it. Work that `can_wait` is left
+/// until something else wakes that thread.
 void run_inner(const Channel& channel, net::Command& work, bool can_wait);
 void run_inner(const Channel& channel, Function<void()> work);
 /// The same, after the control thread's present turn but behind no post.

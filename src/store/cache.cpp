@@ -67,6 +67,7 @@ void Cache::unpin(Entry& entry) {
 void Cache::unpin_untrimmed(Entry& entry) {
   if (--entry.pins > 0) return;
   pinned_bytes_ -= charge_for(entry.block.size());
+  if (!entry.is_whole && unlisted_.erase(entry.shared_from_this()) > 0) return on_room_();
   unpinned_.push_back(entry);
   if (!entry.is_whole || used_bytes_ > capacity_) evict(entry);
   on_room_();
@@ -75,6 +76,13 @@ void Cache::unpin_untrimmed(Entry& entry) {
 void Cache::trim() {
   while (used_bytes_ - pinned_bytes_ > max_unpinned_bytes_ && !unpinned_.empty())
     evict(unpinned_.front());
+}
+
+void Cache::unlist(const Edition& edition) {
+  auto entry = entries_.extract(edition);
+  if (!entry) return;
+  unlisted_.insert(std::move(entry.mapped()));
+  on_eviction_(edition);
 }
 
 void Cache::evict(Entry& entry) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/intrusive/list.hpp>
+#include <set>
 
 #include "landfall/block_pool.hpp"
 #include "store/messages.hpp"
@@ -58,6 +59,8 @@ class Cache {
   /// The same, but it stays until `trim` even if no unpinned block is to be kept.
   void unpin_untrimmed(Entry& entry);
   void trim();
+  /// For an entry that will never be whole. Nobody finds it again, whoever still pins it.
+  void unlist(const Edition& edition);
 
   void add_to(StoreSnapshot& snapshot) const;
 
@@ -73,6 +76,7 @@ class Cache {
   /// A pool keeps its free pages, so each capacity has a new one. Its blocks hold the old one.
   std::shared_ptr<BlockPool> pool_;
   absl::btree_map<Edition, std::shared_ptr<Entry>> entries_;
+  std::set<std::shared_ptr<Entry>> unlisted_;
   boost::intrusive::list<Entry> unpinned_;  ///< Oldest first.
 };
 

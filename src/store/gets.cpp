@@ -136,7 +136,8 @@ Cache::Entry* Gets::keep_small_block(const Edition& edition, std::span<const std
 }
 
 void Gets::handle_download(const Edition& edition, const Error& error) {
-  if (!error) cache_.find(edition)->is_whole = true;
+  // Gets that wait for their turn to fail still pin the entry, and a new one must not wait for it.
+  error ? cache_.unlist(edition) : void(cache_.find(edition)->is_whole = true);
   for (const Sharer& sharer : gets_of(edition)) {
     Get& get = *sharer.get;
     if (get.need) continue;

@@ -108,5 +108,19 @@ TEST(AtOnceBetweenRanks, ACallbackMayPostTheNext) {
   finished.next();
 }
 
+TEST(AtOnceChain, OnAClosedNodeRunsToItsEndOnASmallStack) {
+  Nodes nodes(1);
+  nodes[0].close();
+  constexpr int length = 200'000;
+  int failed = 0;
+  std::function<void()> post_next = [&] {
+    nodes[0].send(0, 1, {}, AtOnce([&](const Completion& done) {
+                    if (done.error.code == ErrorCode::closed && ++failed < length) post_next();
+                  }));
+  };
+  post_next();
+  EXPECT_EQ(failed, length);
+}
+
 }  // namespace
 }  // namespace landfall::test

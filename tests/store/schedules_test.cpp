@@ -197,6 +197,32 @@ void run_seeds(std::uint64_t first, std::uint64_t count) {
 TEST(StoreSchedules, KeepEveryPromise) { run_seeds(1, 100); }
 TEST(HeavyStoreSchedules, KeepEveryPromise) { run_seeds(1000, 5000); }
 
+TEST(StoreScripts, AGetAfterAReadmissionDoesNotWaitForTheDownloadOfThoseThatAreStillFailing) {
+  const auto bytes = pattern(1 << 20);
+  sim::Random random(1);
+  SimulatedNetwork network(random, 2, 1);
+  for (Rank rank = 0; rank < 2; ++rank) network.machine(rank).open({}, store::Cache::make_pool({}));
+  network.machine(1).directory().publish(0, 1, {bytes, network.on_release([] {})});
+  std::map<ErrorCode, int> outcomes;
+  const auto get = [&](std::uint64_t id) {
+    network.machine(0).gets().start(
+        GetId{id}, std::array{BlockName{1, 0}}, 0,
+        [&](const Completion& done, const std::vector<Pinned>&) { ++outcomes[done.error.code]; });
+  };
+  constexpr int old_gets = 3000;
+  for (int id = old_gets; id > 0; --id) get(id);
+  // The first to be answered has the highest id, and so is the last to fail.
+  for (StoreSnapshot seen; seen.pinned_bytes == 0 && network.run_next();)
+    seen = network.machine(0).snapshot();
+  network.turn_delay = 1min;
+  network.end_session(0, 1, 1ms);
+  network.run_for(5s);
+  get(old_gets + 1);
+  network.run_for(10min);
+  EXPECT_EQ(outcomes[ErrorCode::peer_lost], old_gets);
+  EXPECT_EQ(outcomes[ErrorCode::ok], 1);
+}
+
 TEST(StoreScripts, AGetFromTwoOwnersFailsIfOneWasReplacedAlthoughItsErrorsAreLate) {
   const auto bytes = pattern(100);
   std::optional<ErrorCode> outcome;

@@ -58,7 +58,7 @@ class SimulatedNetwork::Process final : public store::Host {
   std::uint64_t next_number() override { return ++last_number_; }
   void defer(Function<void()> step) override { network_.after({}, std::move(step)); }
   void after(Clock::duration delay, Function<void()> step) override {
-    network_.after(delay, std::move(step));
+    network_.after(delay + network_.turn_delay, std::move(step));
   }
   void warn(std::string /*text*/) override {}
   [[nodiscard]] Clock::duration warn_after() const override { return 1s; }

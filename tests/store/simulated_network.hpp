@@ -39,6 +39,8 @@ class SimulatedNetwork {
   std::function<bool(std::span<const std::byte>)> should_damage;
   /// How long the operations of an ended session take to fail, as behind a deep queue.
   sim::Duration failure_delay{};
+  /// How long a step that a store leaves for later waits beyond its time.
+  sim::Duration turn_delay{};
   /// Otherwise a store that revokes its channel fails the test.
   bool ignores_revoking = false;
 
