@@ -79,7 +79,7 @@ Figures run_local_job(const System& system, const Scenario& scenario, const Para
                         .own_networks = parameters.own_networks(),
                         .cores_per_rank = parameters.fat ? 0 : parameters.cores});
   if (parameters.conntrack) track_connections(job, 0);
-  const std::filesystem::path report = job.job_dir() / "figures.json";
+  const std::filesystem::path report = job.scratch() / "figures.json";
   launch::Command command = launch::own_command_line();
   command.insert(command.end(), options.begin(), options.end());
   command.insert(command.end(), {"--report", report});

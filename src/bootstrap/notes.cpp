@@ -13,7 +13,7 @@
 
 #include "bootstrap/environment.hpp"
 #include "bootstrap/text.hpp"
-#include "os/descriptor.hpp"
+#include "os/own_files.hpp"
 
 namespace landfall::bootstrap {
 namespace {
@@ -47,7 +47,7 @@ char one_digit(unsigned sum) {
 os::Descriptor open_notes() {
   // A forked child does not speak for the rank.
   if (path == nullptr || own_process != ::getpid()) return {};
-  return os::Descriptor(::open(path, O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  return os::open_own_file(path, O_RDWR | O_CREAT);
 }
 
 void write_notes() {

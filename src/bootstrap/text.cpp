@@ -4,13 +4,27 @@
 #include <fcntl.h>
 
 #include <array>
+#include <cstdlib>
+#include <filesystem>
 
 #include "bootstrap/failure.hpp"
-#include "os/descriptor.hpp"
+#include "bootstrap/notes.hpp"
+#include "os/own_files.hpp"
 
 #include "bootstrap/escaped.hpp"
 
 namespace landfall::bootstrap {
+namespace {
+
+/// Whether it is beside the rank's notes, in the folder that its launcher has made.
+bool is_launchers(const std::filesystem::path& file) {
+  const char* const notes =
+      std::getenv(notes_variable);  // NOLINT(concurrency-mt-unsafe): we never set one
+  return notes != nullptr && file.has_parent_path() &&
+         file.parent_path() == std::filesystem::path(notes).parent_path();
+}
+
+}  // namespace
 
 std::optional<NumberRange> parse_range(std::string_view text) {
   const auto ends = split(text, '-');
@@ -56,7 +70,9 @@ std::string name_ranks(std::span<const Rank> ranks) {
 
 std::string read_file(const std::string& path, std::string_view role) {
   constexpr std::size_t largest_bytes = 16 << 20;
-  const os::Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const os::Descriptor file = is_launchers(path)
+                                  ? os::open_own_file(path.c_str(), O_RDONLY)
+                                  : os::Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) refuse("cannot open the {} {}: {}", role, path, errno_text());
   std::string contents;
   std::array<char, 4096> block{};

@@ -3,7 +3,6 @@
 #include <poll.h>
 
 #include <algorithm>
-#include <fstream>
 #include <thread>
 
 #include "bootstrap/background.hpp"
@@ -53,10 +52,11 @@ int milliseconds_until(Clock::time_point time) {
 }
 
 /// Empty while a cleaner has the file.
-std::string named_in(const std::string& file) {
-  std::string addresses;
-  std::getline(std::ifstream(file), addresses);
-  return addresses;
+std::string named_in(const std::string& file) try {
+  const std::string text = bootstrap::read_file(file, "keeper's file");
+  return text.substr(0, text.find('\n'));
+} catch (const Exception&) {
+  return {};  // No keeper has been named yet, or a cleaner has taken the file.
 }
 
 }  // namespace

@@ -114,7 +114,7 @@ TEST(AtOnceChain, OnAClosedNodeRunsToItsEndOnASmallStack) {
   constexpr int length = 200'000;
   int failed = 0;
   std::function<void()> post_next = [&] {
-    nodes[0].send(0, 1, {}, AtOnce([&](const Completion& done) {
+    nodes[0].send(0, 1, {}, landfall::AtOnce([&](const Completion& done) {
                     if (done.error.code == ErrorCode::closed && ++failed < length) post_next();
                   }));
   };

@@ -338,7 +338,7 @@ void run_local_ranks(const ReplayArguments& arguments, const Options& settings) 
        .link_bits_per_second = static_cast<std::uint64_t>(totals.machine.link_bits_per_second),
        .paths = arguments.paths,
        .cores_per_rank = arguments.cores});
-  const fs::path outbox = job.job_dir() / "replay";
+  const fs::path outbox = job.scratch() / "replay";
   fs::create_directory(outbox);
   if (preparation) preparation->write(outbox);
   preparation.reset();

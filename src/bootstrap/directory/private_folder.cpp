@@ -33,19 +33,29 @@ bool write_all(int file, std::string_view text) {
 /// Some file systems cannot flush at all.
 bool flush_data(int file) { return ::fdatasync(file) == 0 || errno == EINVAL; }
 
-/// Opening the folder anew makes an NFS client ask whether it has changed.
-os::Descriptor open_folder(const std::string& path) {
-  os::Descriptor folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder) refuse("cannot open the job folder {}: {}", path, errno_text());
-  return folder;
-}
-
 /// A disk fills up, or a file server fails over or refuses an expired ticket.
 bool may_pass(int error) {
   return error == ENOSPC || error == EDQUOT || error == EROFS || error == EIO || error == EACCES;
 }
 
 }  // namespace
+
+/// Opening the folder anew makes an NFS client ask whether it has changed. And a cleaner may have
+/// removed it, so that another user could take its name.
+os::Descriptor PrivateFolder::open_folder() const {
+  os::Descriptor folder(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder) refuse("cannot open the job folder {}: {}", path_, errno_text());
+  struct stat status {};
+  if (!owner_ || ::fstat(folder.get(), &status) != 0) return folder;
+  struct stat name {};
+  ::lstat(path_.c_str(), &name);
+  for (const uid_t owner : {status.st_uid, name.st_uid}) {
+    // Root makes the volumes of containers, and could read every file anyway.
+    if (owner != *owner_ && owner != 0 && !is_own(owner))
+      refuse("the job folder {} belongs to another user ({}): name a new one", path_, owner);
+  }
+  return folder;
+}
 
 void PrivateFolder::claim() {
   const std::filesystem::path folder = path_.substr(0, path_.find_last_not_of('/') + 1);
@@ -60,19 +70,41 @@ void PrivateFolder::claim() {
     if (may_pass(error.value())) throw FullFolder(ErrorCode::invalid_argument, text);
     refuse("{}", text);
   }
+  if (!owner_) owner_ = ::geteuid();
   struct stat status {};
-  ::fstat(open_folder(path_).get(), &status);
-  // Root makes the volumes of containers, and could read every file anyway.
-  if (status.st_uid != 0 && !is_own(status.st_uid)) {
-    refuse("the job folder {} belongs to another user ({}): name a new one", path_, status.st_uid);
-  }
-  is_claimed_ = true;
+  ::fstat(open_folder().get(), &status);
+  owner_ = status.st_uid;
 }
 
-void PrivateFolder::catch_up() const { forget_absences(open_folder(path_), path_); }
+void PrivateFolder::seal() {
+  claim();
+  const os::Descriptor folder = open_folder();
+  struct stat status {};
+  // A sticky folder is meant to be shared.
+  constexpr mode_t others_write = S_IWGRP | S_IWOTH;
+  if (::fstat(folder.get(), &status) == 0 && (status.st_mode & others_write) != 0 &&
+      ((status.st_mode & S_ISVTX) != 0 ||
+       ::fchmod(folder.get(), status.st_mode & ~others_write) != 0)) {
+    refuse("other users may write to the job folder {}: name a new one", path_);
+  }
+  for (const std::string& name : names()) {
+    // A file system makes this one itself.
+    if (name != "lost+found" &&
+        ::fstatat(folder.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0)
+      check_owner(name, status.st_uid);
+  }
+}
+
+void PrivateFolder::check_owner(const std::string& name, uid_t owner) const {
+  if (!is_own(owner))
+    refuse("the job file {} belongs to another user ({}): name a new job folder", path_of(name),
+           owner);
+}
+
+void PrivateFolder::catch_up() const { forget_absences(open_folder(), path_); }
 
 bool PrivateFolder::has(const std::string& name) const {
-  const os::Descriptor folder = open_folder(path_);
+  const os::Descriptor folder = open_folder();
   if (::faccessat(folder.get(), name.c_str(), F_OK, 0) == 0) return true;
   doubt_absence(folder, path_, name);
   return false;
@@ -89,7 +121,7 @@ std::vector<std::string> PrivateFolder::names() const {
 }
 
 std::optional<std::string> PrivateFolder::read(const std::string& name) const {
-  const os::Descriptor folder = open_folder(path_);
+  const os::Descriptor folder = open_folder();
   const os::Descriptor file(
       ::openat(folder.get(), name.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   const auto fail = [&]() -> std::optional<std::string> {
@@ -101,10 +133,7 @@ std::optional<std::string> PrivateFolder::read(const std::string& name) const {
   };
   struct stat status {};
   if (!file || ::fstat(file.get(), &status) != 0) return fail();
-  if (is_claimed_ && !is_own(status.st_uid)) {
-    refuse("the job file {} belongs to another user ({}): name a new job folder", path_of(name),
-           status.st_uid);
-  }
+  if (owner_) check_owner(name, status.st_uid);
   if ((status.st_mode & (S_IROTH | S_IWOTH)) != 0) {
     refuse("the job file {} is open to every user: name a new job folder", path_of(name));
   }

@@ -8,6 +8,8 @@
 #include <utility>
 #include <vector>
 
+#include "os/descriptor.hpp"
+
 namespace landfall::bootstrap {
 
 /// After a crash of its host, a file that was not flushed may be there with no bytes, or with
@@ -22,6 +24,9 @@ class PrivateFolder {
 
   /// Makes the folder if need be. From then on it refuses whatever another user may have put there.
   void claim();
+  /// The same, for a folder whose files are used without this class. It takes other users' right to
+  /// write there away, and refuses the folder if one has used it.
+  void seal();
 
   [[nodiscard]] const std::string& path() const { return path_; }
   /// Over NFS, a new file can stay unseen by `names`, and by `has` and `read` until they have
@@ -39,13 +44,15 @@ class PrivateFolder {
 
  private:
   [[nodiscard]] std::string path_of(const std::string& name) const { return path_ + '/' + name; }
+  [[nodiscard]] os::Descriptor open_folder() const;
+  void check_owner(const std::string& name, uid_t owner) const;
   [[nodiscard]] bool is_own(uid_t owner) const;
   [[nodiscard]] std::string write_draft(const std::string& contents, Flush flush) const;
   [[noreturn]] void give_up_on(const std::string& draft) const;
   [[noreturn]] void fail_to_write() const;
 
   std::string path_;
-  bool is_claimed_ = false;
+  std::optional<uid_t> owner_;  ///< Once it is claimed.
 };
 
 }  // namespace landfall::bootstrap

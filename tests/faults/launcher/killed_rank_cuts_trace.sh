@@ -5,8 +5,8 @@ source "$(dirname "$0")/../harness/graphs.sh"
 awk 'BEGIN { print "task,rank,work_us,bytes,inputs"; for (t = 0; t < 400000; ++t) print t "," (t > 0) ",0,0," }' >graph.csv
 if control; then every=0; else every=60; fi
 landfall replay graph.csv --json --no-simulate --trace run.json --checkpoint-every $every >out 2>&1 &
-within 30 have 1 "$TMPDIR/*/job/replay/trace.1" || broken "rank 1 has not started"
-trace=$(compgen -G "$TMPDIR/*/job/replay/trace.1") rank=$(pid_of 1)
+within 30 have 1 "$TMPDIR/*/replay/trace.1" || broken "rank 1 has not started"
+trace=$(compgen -G "$TMPDIR/*/replay/trace.1") rank=$(pid_of 1)
 until [[ -s $trace || ! -e $trace ]]; do :; done
 kill -s KILL "$rank" || broken "the kill came too late"
 wait $!

@@ -85,6 +85,7 @@ int start_detached(const DetachedSpec& spec) {
   if (!folder.names().empty())
     throw std::invalid_argument(
         fmt::format("the job folder {} is not empty: name a new one", spec.folder));
+  folder.seal();
   folder.write(record_file, setup.record);
 
   const auto [status, is_untouched] = follow(setup, setup.job_dir);
@@ -102,7 +103,7 @@ int attach(const std::string& path) {
     throw std::invalid_argument(path +
                                 " is not the folder of a job that was started with --detach");
   PrivateFolder folder(path);
-  folder.claim();
+  folder.seal();
   AgentSetup setup;
   setup.record = folder.read(record_file).value_or("");
   const auto record = nlohmann::json::parse(setup.record, nullptr, false);

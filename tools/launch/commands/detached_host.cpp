@@ -41,6 +41,13 @@ void launch_in_background(const AgentSetup& setup) {
   checked(::chdir(setup.folder.c_str()), ("enter the working folder " + setup.folder).c_str());
   PrivateFolder files(folder);
   files.claim();
+  // The job would overwrite a file of the user's that has the name of one of its own.
+  for (const std::string& name : files.names()) {
+    if (name == record_file || name.starts_with('.') || files.has(running_file)) continue;
+    throw std::invalid_argument(fmt::format("on {}, the job folder {} is not empty: name a new one",
+                                            own_host(), setup.job_dir));
+  }
+  files.seal();
   const os::Descriptor running(
       ::open((folder / "running").c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!running && errno == EEXIST) {
@@ -70,6 +77,7 @@ void launch_in_background(const AgentSetup& setup) {
 
 /// Empty while the job runs.
 std::optional<int> status_in(const fs::path& folder) {
+  if (fs::exists(folder)) PrivateFolder(folder).seal();
   const bool is_running = is_running_in(folder);
   const auto status = bootstrap::parse_number<int>(bootstrap::trim(contents_of(folder / "status")));
   if (status || is_running) return status;

@@ -1,6 +1,7 @@
 #include "launch/commands/follower.hpp"
 
 #include <poll.h>
+#include <algorithm>
 #include <fstream>
 #include <list>
 

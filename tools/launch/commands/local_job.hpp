@@ -48,6 +48,8 @@ class LocalJob {
 
   [[nodiscard]] Rank size() const;
   [[nodiscard]] const std::filesystem::path& job_dir() const;
+  /// For the caller's own files, which go with the job. Only if the spec names no job folder.
+  [[nodiscard]] std::filesystem::path scratch() const { return job_dir().parent_path(); }
 
   /// For the `ProcessSpec` of another process that must end with the job.
   [[nodiscard]] int registry() const;

@@ -55,7 +55,7 @@ void claim_detached_folder(const AgentSetup& setup) {
   bootstrap::PrivateFolder folder(setup.job_dir);
   folder.claim();
   const std::optional<std::string> record = folder.read(record_file);
-  if (record == setup.record) return;
+  if (record == setup.record) return folder.seal();
   if (record ? is_running_in(folder.path()) : !output_in(folder.path()).empty())
     throw std::runtime_error("another job has the folder " + folder.path());
   // The user need not know which hosts an earlier job has left copies on.
@@ -63,6 +63,7 @@ void claim_detached_folder(const AgentSetup& setup) {
     fs::rename(folder.path(), fmt::format("{}.before-{:016x}", folder.path(), setup.launch));
     folder.claim();
   }
+  folder.seal();
   folder.write_once(record_file, setup.record);
 }
 

@@ -6,47 +6,63 @@
 #include <sys/stat.h>
 
 #include <cstdlib>
+#include <regex>
 #include <thread>
+
+#include "os/own_files.hpp"
 
 namespace landfall::launch {
 namespace {
 
 namespace fs = std::filesystem;
 
+/// Every file that Landfall makes in a job folder, by its path from there.
+constexpr const char* own_files =
+    R"(^\./(stage-[0-9a-f]{16}/)?(secret|token|size|id|started|keeper|agents|network|hosts|ports|)"
+    R"(agent-hosts|launcher|remote-launch|\.draft-[0-9A-Za-z]{6}|)"
+    R"((rank|stage-of|log|new-log|volume|abort|spare-for|dead)-[0-9]+(-in-[0-9a-f]{16})?)$)";
+
 // Reads "+ GROUP" and "- GROUP" until the launcher is gone. A group that names a session stands for
 // all in that session, if /proc is that of this namespace. The second rm is for a file that a
 // dying rank made during the first. It waits inside the job folder, since that path may lead to
-// another job's by then.
-constexpr const char* clean_up = R"(
+// another job's by then. Only the default one may have been made again, after a cleaner.
+constexpr const char* clean_up = R"sh(
 trap '' HUP INT QUIT TERM USR1 USR2 ALRM XCPU VTALRM PROF IO PWR $(seq 34 64)
 [ /proc/self -ef /proc/$$ ] && list='cat /proc/[0-9]*/stat' || list=:
+owner=$(stat -c %u "$1" || id -u)
 [ -z "$2" ] || cd "$2" || set -- "$1"
 groups=$(awk -v list="$list" '$1 == "+" { live[$2] } $1 == "-" { delete live[$2] }
   END { for (group in live) { print "-" group; is_any = 1 }
         while (is_any && (list | getline) > 0) if (sub(/.*\) /, "") && $4 in live) print "-" $3 }')
 [ -z "$groups" ] || kill -s KILL -- $groups
+is_own() { [ ! -L "$1" ] && [ "$(stat -c %u "$1")" = "$owner" ]; }
+[ "$2" != "$1/job" ] || { is_own "$1" && cd "$2"; } || set -- "$1"
 remove() {
   [ -z "$2" ] || {
-    find . -name 'checkpoint-*' -prune -o ! -type d ! -name replay-report -exec rm -f {} +
-    find . -mindepth 1 -type d ! -path '*/checkpoint-*' -empty -delete
+    find . -maxdepth 2 ! -type d | grep -E "$3" | xargs rm -f left-by-landfall
+    find . -maxdepth 1 | grep -E '^\./stage-[0-9a-f]{16}$' | xargs rmdir
   }
-  rm -rf -- "$1" && { [ ! "$2" -ef . ] || rmdir -- "$2"; }
+  [ ! "$2" -ef . ] || rmdir -- "$2"
+  is_left=$?
+  for scratch in "$1" "$1"-??????; do
+    is_own "$scratch" || continue
+    find "$scratch" -mindepth 1 -maxdepth 1 ! -name job -exec rm -rf -- {} +
+    rmdir -- "$scratch" || is_left=1
+  done
+  return $is_left
 }
-remove "$@" || { sleep 1; remove "$@"; } || [ -z "$2" ] || : >left-by-landfall
-)";
+remove "$@" || { sleep 1; remove "$@"; } || [ ! "$2" -ef . ] || : >left-by-landfall
+)sh";
 
-/// Whether it holds only the checkpoints and reports that an earlier launcher has left in a folder
-/// of its own.
+/// Whether an earlier launcher has made it, and has left only the user's files there.
 bool is_left_over(const fs::path& folder) {
-  const fs::path mark = folder / "left-by-landfall";
-  if (!exists(mark)) return false;
+  if (!exists(folder / "left-by-landfall")) return false;
+  const std::regex own(own_files, std::regex::extended);
   for (fs::recursive_directory_iterator entry(folder), end; entry != end; ++entry) {
-    const std::string name = entry->path().filename();
-    if (name.starts_with("checkpoint-") || name == "replay-report") {
-      entry.disable_recursion_pending();
-    } else if (!is_directory(entry->symlink_status()) && entry->path() != mark) {
+    if (!entry->path().filename().string().starts_with("stage-")) entry.disable_recursion_pending();
+    if (!is_directory(entry->symlink_status()) &&
+        std::regex_search("./" + entry->path().lexically_relative(folder).string(), own))
       return false;
-    }
   }
   return true;
 }
@@ -73,25 +89,28 @@ os::Descriptor claim_job_dir(const fs::path& folder) {
   return claim;
 }
 
+fs::path make_folder(std::string pattern) {
+  const std::string action = "make a folder in " + fs::path(pattern).parent_path().string();
+  checked(::mkdtemp(pattern.data()) != nullptr ? 0 : -1, action.c_str());
+  return pattern;
+}
+
 fs::path make_scratch() {
   std::error_code error;
-  fs::path parent = fs::temp_directory_path(error);
+  const fs::path parent = fs::temp_directory_path(error);
   if (error) throw std::system_error(error, "cannot use the folder that TMPDIR names");
-  parent = fs::absolute(parent);
-  const std::string action = "make a folder in " + parent.string();
-  std::string name = parent / "landfall-XXXXXX";
-  checked(::mkdtemp(name.data()) != nullptr ? 0 : -1, action.c_str());
-  return name;
+  return make_folder(fs::absolute(parent) / "landfall-XXXXXX");
 }
 
 }  // namespace
 
 Guardian::Guardian(const fs::path& job_dir)
-    : scratch_(make_scratch()),
+    : first_scratch_(make_scratch()),
+      scratch_(first_scratch_),
       job_dir_(job_dir.empty() ? scratch_ / "job" : fs::absolute(job_dir)) {
   try {
     Command command{"/bin/sh", "-c", clean_up, "landfall-guardian", scratch_};
-    if (make_job_dir(job_dir_) && !job_dir.empty()) command.push_back(job_dir_);
+    if (make_job_dir(job_dir_)) command.insert(command.end(), {job_dir_, own_files});
     claim_ = claim_job_dir(job_dir_);
     process_.emplace(ProcessSpec{.command = command,
                                  .environment = {{"PATH", "/usr/bin:/bin"}},
@@ -105,8 +124,15 @@ Guardian::Guardian(const fs::path& job_dir)
   socket_.childs = {};
 }
 
-const fs::path& Guardian::scratch() const {
-  ::mkdir(scratch_.c_str(), S_IRWXU);
+fs::path Guardian::scratch() const {
+  const std::scoped_lock lock(mutex_);
+  const bool is_taken = ::mkdir(scratch_.c_str(), S_IRWXU) != 0 && errno == EEXIST;
+  if (os::open_own_folder(scratch_.c_str())) {
+    if (job_dir_ == scratch_ / "job") ::mkdir(job_dir_.c_str(), S_IRWXU);
+  } else if (is_taken &&
+             (errno == EPERM || errno == EACCES || errno == ENOTDIR || errno == ELOOP)) {
+    scratch_ = make_folder(first_scratch_.string() + "-XXXXXX");
+  }
   return scratch_;
 }
 

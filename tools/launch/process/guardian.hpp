@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <mutex>
 #include <optional>
 
 #include "launch/process/input_socket.hpp"
@@ -9,7 +10,8 @@
 namespace landfall::launch {
 
 /// A job's folders, and a small process that cleans up when this object or this process is gone:
-/// it kills the process groups still registered with it, then removes the folders.
+/// it kills the process groups still registered with it, then removes Landfall's own files, and the
+/// folders that this leaves empty.
 class Guardian {
  public:
   /// A `job_dir` that exists already must be empty and unused, and is left in place afterwards.
@@ -17,13 +19,16 @@ class Guardian {
   ~Guardian();
 
   [[nodiscard]] int registry() const { return socket_.ours.get(); }
-  /// For the launcher's own files. It is made again if a cleaner has taken it.
-  [[nodiscard]] const std::filesystem::path& scratch() const;
+  /// For the launcher's own files. It is made again if a cleaner has taken it, and under a new name
+  /// if another user has taken the old one.
+  [[nodiscard]] std::filesystem::path scratch() const;
   [[nodiscard]] const std::filesystem::path& job_dir() const { return job_dir_; }
 
  private:
   InputSocket socket_ = InputSocket::open();
-  std::filesystem::path scratch_;
+  std::filesystem::path first_scratch_;
+  mutable std::mutex mutex_;
+  mutable std::filesystem::path scratch_;
   std::filesystem::path job_dir_;
   os::Descriptor claim_;
   std::optional<Process> process_;

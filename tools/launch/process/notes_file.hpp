@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "bootstrap/notes.hpp"
-#include "launch/process/system.hpp"
+#include "os/own_files.hpp"
 
 namespace landfall::launch {
 
@@ -11,7 +11,7 @@ namespace landfall::launch {
 class NotesFile {
  public:
   const bootstrap::Notes& read(const std::filesystem::path& path) {
-    if (const std::string text = contents_of(path); !text.empty())
+    if (const std::string text = os::read_own_file(path); !text.empty())
       notes_ = bootstrap::Notes::parse(text);
     return notes_;
   }
