@@ -354,9 +354,9 @@ bool Arbiter::expects_a_replacement(Clock::time_point now, Clock::duration repla
       if (!vacancies_.empty()) vacancies_.erase(rank);  // A plan may open it again.
       continue;
     }
-    Vacancy& vacancy =
-        vacancies_.try_emplace(rank, Vacancy{job_.changed_at(rank), now}).first->second;
-    if (vacancy.change != job_.changed_at(rank)) vacancy = {job_.changed_at(rank), now};
+    const Vacancy fresh{{job_.changed_at(rank), job_.invited_in(rank)}, now};
+    Vacancy& vacancy = vacancies_.try_emplace(rank, fresh).first->second;
+    if (vacancy.opening != fresh.opening) vacancy = fresh;
     is_expected = is_expected || is_too_small || now - vacancy.since < replacement_time;
   }
   return is_expected;

@@ -73,7 +73,7 @@ class Arbiter {
   };
 
   struct Vacancy {
-    std::uint64_t change = 0;
+    std::pair<std::uint64_t, std::uint64_t> opening{};  ///< A change, and any invitation since.
     Clock::time_point since{};
   };
 

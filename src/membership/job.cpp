@@ -27,7 +27,10 @@ void Job::follow_plan(const Entry& entry) {
   for (const wire::Member& member : entry.members) {
     const Rank rank = member.rank;
     if (rank >= size() || member.life != roster_[rank].life ||
-        member.generation != roster_[rank].generation || member.is_vacancy() != has_finished_[rank])
+        member.generation != roster_[rank].generation)
+      continue;
+    if (member.is_vacancy() != has_finished_[rank] && !takes_only_at_a_save(rank) &&
+        plan_.find(rank) == nullptr)
       continue;
     const Plan::Item* const item = plan_.find(rank);
     const bool was_vital = item != nullptr && Plan::is_vital(item->step);
@@ -36,12 +39,18 @@ void Job::follow_plan(const Entry& entry) {
     is_view_spent_ = true;
     if (member.is_vacancy()) {
       has_finished_[rank] = false;
+      invited_[rank] = view_.number;
       plan_.forget(rank);
     } else {
       dismissed_.insert(member.life);
       if (was_vital) missed_.insert(rank);
     }
   }
+}
+
+bool Job::takes_only_at_a_save(Rank rank) const {
+  return is_open(rank) && (has_left_as_planned(rank) || invited_in(rank) > 0) && is_view_whole() &&
+         !is_past_its_work() && !holders().empty();
 }
 
 std::vector<Plan::Item> Job::notice() const {
@@ -96,6 +105,7 @@ void Job::apply(Entry::Kind kind, const wire::Member& member) {
       changed_at_[member.rank] = changes();
       plan_.forget(member.rank);
     }
+    if (is_open(member.rank)) plan_.forget(member.rank);
     if (present.is_vacancy()) missed_.erase(member.rank);
     has_finished_[member.rank] = true;
     return;
@@ -117,6 +127,7 @@ void Job::apply(Entry::Kind kind, const wire::Member& member) {
     left_.erase(member.rank);
   }
   if (!next.is_vacancy()) missed_.erase(member.rank);
+  invited_.erase(member.rank);
   plan_.forget(member.rank);
   changes_.push_back({is_held(member.rank) ? present : wire::Member{}, next});
   present = next;

@@ -155,6 +155,13 @@ class Job {
   [[nodiscard]] bool has_dismissed(std::uint64_t life) const { return dismissed_.contains(life); }
   /// Whether the rank's last process to end was such a one.
   [[nodiscard]] bool has_left_as_planned(Rank rank) const { return left_.contains(rank); }
+  /// Whether the plan has opened the rank, and the job has gone on without it since. A process that
+  /// entered now would undo all work since the last save, so it first asks the plan for another.
+  [[nodiscard]] bool takes_only_at_a_save(Rank rank) const;
+  /// The view in which the plan last invited a process to this vacancy, or 0.
+  [[nodiscard]] std::uint64_t invited_in(Rank rank) const {
+    return invited_.contains(rank) ? invited_.at(rank) : 0;
+  }
 
  private:
   void follow_plan(const Entry& entry);
@@ -178,6 +185,7 @@ class Job {
   Plan plan_;
   std::set<std::uint64_t> dismissed_;
   std::set<Rank> left_;
+  std::map<Rank, std::uint64_t> invited_;
   std::set<Rank> missed_;  ///< They were vital when they left, and are neither filled nor given up.
   bool is_view_spent_ = false;
   Transcript transcript_;

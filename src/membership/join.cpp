@@ -293,6 +293,8 @@ bootstrap::Membership join(const Options& given) {
     try {
       return join_as_rank(as_rank, abandoned);
     } catch (const VacancyFilled&) {  // NOLINT(bugprone-empty-catch): it waits for the next.
+    } catch (const ViewMissed&) {
+      await_turn(as_rank, /*has_missed_a_view=*/true);
     } catch (const KeeperRestarted& restart) {
       // It starts afresh, and with that keeper, since the earlier one may still run.
       if (!uses_folder(options) && !is_keepers_file(options.keeper) && restart.at.port != 0)

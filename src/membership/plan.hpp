@@ -26,7 +26,7 @@ class Plan {
   };
 
   struct Item {
-    wire::Member member;  ///< A process that is to leave, or a closed vacancy that is to be filled.
+    wire::Member member;  ///< A process that is to leave, or a vacancy that is to be filled.
     Step step = Step::expected;
     Deadline deadline = Deadline::max();
   };

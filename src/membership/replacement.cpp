@@ -119,6 +119,7 @@ void enter(Joiner& joiner, Log& log, const Job& job, bool was_vacant) {
       refuse_if_results_may_be_lost(joiner, log, job);
       if (job.is_done()) return std::nullopt;
       if (joiner.options.spare && !job.is_open(self.rank)) throw VacancyFilled();
+      if (job.takes_only_at_a_save(self.rank)) throw ViewMissed();
       if (was_vacant && job.is_held(self.rank)) report_superseded(self.rank);
       if (job.holders().size() <= (job.is_held(self.rank) ? 1 : 0)) report_end(self.rank);
       succeed_to_rank(self, job);

@@ -166,13 +166,20 @@ std::optional<Rank> claim_the_dead(const Options& options, const History& log,
   return std::nullopt;
 }
 
+/// By which a process that is up has the program given its notice, if that is still needed.
+std::optional<Entry> word_that_it_is_up(const Job& job, Rank rank) {
+  const Plan::Item* const item = job.plan().find(rank);
+  if (item == nullptr && job.takes_only_at_a_save(rank))
+    return Plan::entry_for({job.roster()[rank]}, Plan::Step::due);
+  if (item == nullptr || item->step != Plan::Step::expected) return std::nullopt;
+  return Plan::entry_for({item->member}, Plan::Step::due, item->deadline);
+}
+
 void say_that_it_is_up(const Options& options, std::uint64_t stage) {
   Log log(storage_of(options));
-  log.append([&]() -> std::optional<Entry> {
+  log.append([&] {
     const Job* const job = log.job_of(stage);
-    const Plan::Item* const item = job != nullptr ? job->plan().find(options.rank) : nullptr;
-    if (item == nullptr || item->step != Plan::Step::expected) return std::nullopt;
-    return Plan::entry_for({item->member}, Plan::Step::due, item->deadline);
+    return job != nullptr ? word_that_it_is_up(*job, options.rank) : std::nullopt;
   });
 }
 
@@ -197,7 +204,7 @@ void exit_unneeded() {
 
 /// Its launcher ends it if the plan comes to nothing. Were it to exit by itself, its script would
 /// go on to the next stage beside that of the rank's holder.
-void await_turn(const Options& options) {
+void await_turn(const Options& options, bool has_missed_a_view) {
   const std::uint64_t stage = bootstrap::hash_of_stage(options.stage.value_or(""));
   // This refuses a slot that has no port, before the rank's holder has left for it.
   const auto directory = options.hosts_file.empty()
@@ -225,9 +232,9 @@ void await_turn(const Options& options) {
       }
       if (job == nullptr || job != &log.jobs().back() || options.rank >= job->size()) return;
       bootstrap::require_program_of_job(options, job->program());
-      if (job->is_open(options.rank)) return;
-      const Plan::Item* const item = job->plan().find(options.rank);
-      if (item != nullptr && item->step == Plan::Step::expected) say_that_it_is_up(options, stage);
+      if (job->is_open(options.rank) && !job->takes_only_at_a_save(options.rank)) return;
+      if (has_missed_a_view && job->is_held(options.rank)) return;
+      if (word_that_it_is_up(*job, options.rank)) say_that_it_is_up(options, stage);
       keeper->sleep_until(Clock::now() + look_period, /*bell=*/-1);
       std::ignore = keeper->take_news();
     } catch (const KeeperRestarted&) {

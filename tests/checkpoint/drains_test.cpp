@@ -45,6 +45,19 @@ class Draining {
                            AnyOf(ErrorCode::revoked, ErrorCode::peer_lost, ErrorCode::replaced))));
   }
 
+  /// For a rank that has left, and missed a view.
+  void bring_back_at_a_save(Rank rank, std::uint64_t step) {
+    const Inbox<Completion> told;
+    const View& view = job.views.at(job.members.begin()->first);
+    view.on_notice(told);
+    auto joining = std::async(std::launch::async, [&] { job.nodes.replace(rank); });
+    EXPECT_THAT(told.next(), Succeeded());
+    EXPECT_THAT(view.notice().coming, ElementsAre(rank));
+    save_and_change(step);
+    joining.get();
+    job.make_member(rank);
+  }
+
   [[nodiscard]] std::vector<Rank> members() const {
     return members_of(job.views.at(job.members.begin()->first));
   }
@@ -252,10 +265,11 @@ TEST_F(DrainWithBothLevels, WaitsForTheFolderUntilAVitalRankIsBack) {
   drain.job.expect_to_resume_from(11);
   ASSERT_THAT(drain.job.save(12), all_succeed());
   EXPECT_EQ(drain.job.members.at(1).step_in_folder(), 12);
-  drain.job.replace(0);
-  drain.job.expect_to_resume_from(12);
-  ASSERT_THAT(drain.job.save(13), all_succeed());
-  EXPECT_EQ(drain.job.members.at(1).step_in_folder(), 12);
+  drain.bring_back_at_a_save(0, 13);
+  EXPECT_EQ(drain.job.members.at(1).step_in_folder(), 13);
+  drain.job.expect_to_resume_from(13);
+  ASSERT_THAT(drain.job.save(14), all_succeed());
+  EXPECT_EQ(drain.job.members.at(1).step_in_folder(), 13);
 }
 
 TEST_F(DrainWithBothLevels, LetsNoVitalRankGoAtASaveThatTheFolderHasRefused) {
@@ -291,6 +305,17 @@ TEST_F(DrainWithBothLevels, StopsWaitingForAHungFolderOnceItIsWithdrawn) {
   for (int each = 0; each < 4; ++each) EXPECT_EQ(saves.next().error.code, ErrorCode::revoked);
   drain.job.expect_to_resume_from(12);
   release.set_value();
+}
+
+TEST(Drain, LetsALateSuccessorInOnlyAtASave) {
+  Draining drain(4);
+  drain.give_notice({2});
+  drain.save_and_change(11);
+  drain.expect_to_leave({2});
+  drain.job.expect_to_resume_from(11);
+  drain.bring_back_at_a_save(2, 12);
+  drain.job.expect_to_resume_from(12);
+  EXPECT_THAT(drain.members(), ElementsAre(0, 1, 2, 3));
 }
 
 TEST(Drain, PassesAPlainCommitBy) {

@@ -77,8 +77,9 @@ class Job {
   void replace(Rank rank) {
     close_abruptly(rank);
     nodes.replace(rank);
-    members.try_emplace(rank, nodes[rank], options_(rank));
+    make_member(rank);
   }
+  void make_member(Rank rank) { members.try_emplace(rank, nodes[rank], options_(rank)); }
 
   [[nodiscard]] std::vector<PartId> parts_of(Rank rank) const {
     std::vector<PartId> parts;

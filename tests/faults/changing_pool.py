@@ -33,6 +33,14 @@ def launch(command: str) -> Process:
         return subprocess.Popen(command.split(), stdout=log, stderr=log)
 
 
+def start_by_hand(host: int, options: str, solver: str = SOLVER, variables: str = "") -> Process:
+    """An agent, with no ssh."""
+    sh("[ -e secret ] || (umask 077; head -c 32 /dev/urandom | base64 >secret)")
+    variables += f" LANDFALL_SECRET_FILE={folder}/secret LANDFALL_JOB_ID=run-1"
+    agent = f"landfall agent --hosts hosts --host {address(host)} {options} -- {solver}"
+    return launch(f"ip netns exec h{host} env TMPDIR={folder}/tmp{host} {variables} {agent}")
+
+
 def text() -> str:
     return Path("job.log").read_text(errors="replace")
 
@@ -128,6 +136,11 @@ def switch_on(host: int) -> None:
 def repeated_steps() -> list[int]:
     steps = sorted(map(int, re.findall(r"took (\d+)", text())))
     return [step for step, after in pairwise(steps) if step == after]
+
+
+def work_a_while() -> None:
+    steps = text().count("took")
+    expect(lambda: text().count("took") >= steps + 10, "more work")
 
 
 def finish(job: Process, other_truth: Iterable[str] = ()) -> None:

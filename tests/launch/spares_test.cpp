@@ -37,5 +37,46 @@ TEST(SpareBerths, PauseLongerForAHostThatFlaps) {
   EXPECT_EQ(lose_after(1h), 5s);
 }
 
+TEST(SpareBerths, TriesOfALostHostChangeNoPageAndBecomeRare) {
+  Spares spares({{{"a"}, 0}, {{"b"}, 1}, {{"c"}, 2}});
+  const auto pages = [&] {
+    Notebook notebook;
+    spares.remember(notebook);
+    return notebook.pages;
+  };
+  const Calendar::time_point lost_at{1000h};
+  Spares::Absence& absence = spares.note_loss("a", lost_at);
+  const Pages before = pages();
+  unsigned tries = 0;
+  for (auto now = lost_at; now < lost_at + 24h; now += 1s) {
+    if (!absence.is_time_to_try(now)) continue;
+    absence.note_try(now);
+    ++tries;
+    if (now == lost_at + 60s) {
+      EXPECT_EQ(tries, 12);
+    }
+  }
+  EXPECT_GT(tries, 288);
+  EXPECT_LT(tries, 400);
+  EXPECT_EQ(pages(), before);
+  spares.note_loss("b", lost_at);
+  EXPECT_EQ(pages().at("absence of a"), before.at("absence of a"));
+}
+
+TEST(SpareBerths, OutliveASupervisor) {
+  Spares spares({{{"a"}, 0}, {{"b"}, 1}});
+  Notebook notebook;
+  spares.set_aside("a");
+  spares.note_loss("b", {});
+  spares.remember(notebook);
+  spares.bring_back("a");
+  spares.remember(notebook);
+  Spares next;
+  next.recall(notebook);
+  EXPECT_EQ(next.take(any).value().slot.host, "a");
+  EXPECT_FALSE(next.absences().contains("a"));
+  EXPECT_EQ(next.absences().at("b").berths.size(), 1);
+}
+
 }  // namespace
 }  // namespace landfall::launch

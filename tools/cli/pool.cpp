@@ -32,9 +32,9 @@ void ask(Kind kind, const PoolArguments& arguments) {
   const std::vector<HostSlot> slots = parse_hosts(hosts, "the list of hosts");
   if (kind == Kind::add && folder != given) launch::note_added_hosts(given, slots);
   const auto within_ms = static_cast<std::uint64_t>(arguments.within_seconds * 1000);
-  const launch::PoolAnswer answer =
-      launch::ask_pool({.kind = kind, .hosts = hosts, .within_ms = within_ms},
-                       [&] { return launch::call_any_supervisor(folder); });
+  const launch::PoolAnswer answer = launch::ask_pool(
+      {.kind = kind, .hosts = hosts, .within_ms = within_ms, .job = launch::job_in(folder)},
+      [&] { return launch::call_any_supervisor(folder); });
   // A copy of the folder learns of the new hosts.
   if (Options job{.job_dir = folder}; kind == Kind::add) launch::find_remote_job(job);
   if (!answer.text.empty()) std::cerr << "landfall: " << answer.text << '\n';

@@ -6,6 +6,8 @@
 
 #include "bootstrap/environment.hpp"
 #include "launch/agent/host_agent.hpp"
+#include "launch/base/calendar.hpp"
+#include "launch/link/machine.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -44,7 +46,7 @@ os::Descriptor succeed_earlier_agent(const AgentSetup& setup) {
 }
 
 void Agent::greet(std::shared_ptr<Carrier> carrier) {
-  ++hello_.carriers;
+  if (hello_.carriers++ == 0) hello_.machine = own_machine();
   hello_.was_welcomed = is_welcome_in_term_ || has_had_a_rank_ ? 1 : 0;
   if (succession_) {
     hello_.position = succession_->ledger().position();
@@ -67,6 +69,7 @@ void Agent::take(const Message& message) {
     next_call_ = Clock::now() + pause_between_calls;
   }
   if (succession_ && message.kind == Kind::pulse && message.number != 0) {
+    Calendar::follow(message.number);
     succession_->note_led();
     copy_.note_pulse();
   }

@@ -10,7 +10,7 @@ namespace landfall::launch {
 
 membership::KeeperSettings keeper_settings_for(Ranks& ranks, const Recovery& recovery,
                                                bool is_successor) {
-  return {.replacement_time = recovery.replacement_time(is_successor),
+  return {.replacement_time = recovery.replacement_time(is_successor, ranks.are_remote()),
           .is_launchers = true,
           .min_ranks = recovery.min_ranks,
           .may_finish = ranks.finish_gate(),

@@ -29,8 +29,10 @@ struct Recovery {
   }
   /// For how long a view waits for a process that the launcher has started. Work must resume
   /// within 20 s of the loss of the keeper's host, and a takeover has used up to half of that.
-  [[nodiscard]] std::chrono::seconds replacement_time(bool has_taken_over = false) const {
-    if (!replaces()) return {};
+  /// On other hosts, `landfall add` may bring such a process under any recovery.
+  [[nodiscard]] std::chrono::seconds replacement_time(bool has_taken_over = false,
+                                                      bool are_remote = false) const {
+    if (are_remote ? !is_on() : !replaces()) return {};
     return std::chrono::seconds(has_taken_over ? 7 : 10);
   }
 

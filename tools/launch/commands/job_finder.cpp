@@ -94,6 +94,12 @@ bool is_folder_of_remote_job(const std::string& folder) {
   return std::filesystem::exists(std::filesystem::path(folder) / launch_name);
 }
 
+std::string job_in(const std::string& folder) {
+  const std::string text = bootstrap::PrivateFolder(folder).read(launch_name).value_or("");
+  const std::vector<std::string> lines = absl::StrSplit(text, absl::MaxSplits('\n', 2));
+  return lines.back();
+}
+
 std::optional<Carrier> call_any_supervisor(const std::string& folder) {
   const std::optional<AgentSetup> launcher = read_addresses(folder, launcher_name);
   if (!launcher) return call_supervisor(folder);
@@ -107,6 +113,14 @@ std::optional<Carrier> call_any_supervisor(const std::string& folder) {
 std::optional<Carrier> call_supervisor(const std::string& folder) {
   const std::optional<AgentSetup> setup = read_addresses(folder, agents_name);
   return setup ? call_supervisor(*setup) : std::nullopt;
+}
+
+void learn_hosts_from_folder(AgentSetup& setup) try {
+  if (setup.job_dir.empty()) return;
+  const std::optional<AgentSetup> listed = read_addresses(setup.job_dir, agents_name);
+  if (listed && listed->job_id == setup.job_id && listed->names.size() > setup.names.size())
+    setup.names = listed->names;
+} catch (const Exception&) {  // NOLINT(bugprone-empty-catch): a new supervisor may yet make it.
 }
 
 std::optional<Carrier> call_supervisor(const AgentSetup& setup) {

@@ -36,9 +36,13 @@ std::string list_addresses(const std::string& id, std::uint16_t port,
 std::optional<Carrier> call_supervisor(const std::string& folder);
 /// The same, for an agent of the job.
 std::optional<Carrier> call_supervisor(const AgentSetup& setup);
+/// Gives the agent the hosts that its job's folder lists, which include those that have come since.
+void learn_hosts_from_folder(AgentSetup& setup);
 /// Or to the launcher, if the job is of another kind.
 std::optional<Carrier> call_any_supervisor(const std::string& folder);
 bool is_folder_of_remote_job(const std::string& folder);
+/// The id of its ranks, which is new for each launch.
+std::string job_in(const std::string& folder);
 
 /// If `job.job_dir` is such a folder, sets the options that lead to the job.
 void find_remote_job(Options& job);

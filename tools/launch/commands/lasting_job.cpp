@@ -26,6 +26,7 @@ Agents::Plan receive_plan(Carrier& parent, Ledger& ledger) {
     pollfd input{.fd = STDIN_FILENO, .events = POLLIN, .revents = 0};
     ::poll(&input, 1, -1);
     parent.work([&](const Message& message) {
+      if (message.kind == Kind::record) Calendar::follow(message.number);
       if (message.kind == Kind::record) ledger.apply(wire::unpack<Record>(message.text).value());
       if (message.kind == Kind::setup)
         plan = {.setup = AgentSetup::decode(message.text), .term = message.number};

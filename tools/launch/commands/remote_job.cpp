@@ -239,6 +239,10 @@ void enlist(AgentSetup& setup, const std::string& host, const std::string& sourc
   const auto call = [&, end = Clock::now() + 2 * time_to_be_called] {
     for (;; std::this_thread::sleep_for(250ms)) {
       std::optional<Carrier> supervisor = call_supervisor(setup);
+      if (!supervisor) {
+        learn_hosts_from_folder(setup);  // The hosts of the file may all have left.
+        supervisor = call_supervisor(setup);
+      }
       if (supervisor || Clock::now() >= end) return supervisor;
     }
   };

@@ -98,6 +98,7 @@ struct Hello {
   std::uint32_t carriers = 0;  ///< Counts them, since an earlier one may be the slower.
   /// By this supervisor, or an earlier one has started a rank there.
   std::uint32_t was_welcomed = 0;
+  std::uint64_t machine = 0;  ///< See `own_machine`.
   // In a lasting job.
   std::uint64_t term = 0;  ///< See `Election::term`.
   Position position{};

@@ -83,7 +83,7 @@ void Agents::serve(const std::stop_token& stop) {
     for (Observer* const observer : observers_) observer->on_tick(since);
     if (now < next_pulse) continue;
     next_pulse = now + pulse_period;
-    for (Seat& seat : seats_) seat.link.send_pulse(is_followed_ ? 1 : 0);
+    for (Seat& seat : seats_) seat.link.send_pulse(is_followed_ ? Calendar::reading() : 0);
     std::erase_if(callers_, [&](const auto& entry) {
       const Caller& caller = entry.second;
       if (!caller.place)
@@ -137,7 +137,7 @@ void Agents::start_from_here(Place place) {
   own.attempt = ++seats_[place].attempt;
   own.is_direct = true;
   const auto doom = dooms_.find(place);
-  if (doom != dooms_.end() && std::chrono::system_clock::now() < doom->second.until)
+  if (doom != dooms_.end() && Calendar::now() < doom->second.until)
     own.doomed_boot = doom->second.boot;
   seats_[place].start = std::make_unique<RemoteStart>(own, poller_, place, plan_.registry);
 }

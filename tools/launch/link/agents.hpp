@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "launch/base/calendar.hpp"
 #include "launch/base/printing.hpp"
 #include "launch/link/remote_start.hpp"
 
@@ -77,7 +78,7 @@ class Agents {
   /// Its agent has had SIGTERM, so no other is started there in that boot, until the host should
   /// long have been switched off. One that the user starts is welcome.
   void doom(Place place, const std::string& boot) {
-    dooms_[place] = {boot, std::chrono::system_clock::now() + time_to_be_switched_off};
+    dooms_[place] = {boot, Calendar::now() + time_to_be_switched_off};
   }
   void reprieve(Place place) { dooms_.erase(place); }
   void reprieve_all() { dooms_.clear(); }
@@ -157,7 +158,7 @@ class Agents {
 
   struct Doom {
     std::string boot{};
-    std::chrono::system_clock::time_point until{};
+    Calendar::time_point until{};
 
     static auto fields(auto& m) { return std::tie(m.boot, m.until); }
   };

@@ -18,7 +18,7 @@ namespace landfall::launch {
 struct Message {
   enum class Kind : std::uint32_t {
     // These belong to one carrier, and are not repeated on the next.
-    pulse,     ///< A supervisor's `number` says whether half of a lasting job follows it.
+    pulse,     ///< A supervisor's `number` is its `Calendar` if half of a lasting job follows it.
     ready,     ///< An agent that ssh has started waits for `setup`, and no terminal would echo it.
     setup,     ///< The text is an `AgentSetup`.
     hello,     ///< The text is a `Hello`. The link goes on over this carrier.
@@ -43,7 +43,7 @@ struct Message {
     start_agent,  ///< In the place `rank`, as the attempt `process`.
     release,      ///< The job needs nothing more of this host, so the agent acts as on SIGTERM.
     over,         ///< The job has ended with the status `number`.
-    record,       ///< The text is a `Record` of the ledger.
+    record,       ///< The text is a `Record` of the ledger, and `number` the sender's `Calendar`.
     copy,         ///< Of the `OutputFile` of `process` and `stream`, at the offset `number`.
                   ///< `rank` says whether to store or fetch it, or names another errand.
 

@@ -14,7 +14,6 @@ using namespace std::chrono_literals;
 using Step = membership::Plan::Step;
 
 constexpr const char* page = "pool";
-constexpr auto pause_between_tries = 5s;
 
 /// Whether nothing has happened to the rank, and the plan has not been applied to it.
 bool is_as_before(const membership::Job& job, const wire::Member& before) {
@@ -40,8 +39,8 @@ const membership::Job* Pool::Scene::job() const {
 }
 
 std::vector<Rank> Pool::look(LaunchLog& log, const Roll& roll) {
-  // The log has deadlines in whole milliseconds.
-  Scene scene{log, roll, std::chrono::floor<std::chrono::milliseconds>(Calendar::now())};
+  give_answers();
+  Scene scene{log, roll, Calendar::now()};
   ranks_.stay_in_office(state_.is_closing);
   take_notices(scene);
   find_leavers(scene);
@@ -72,8 +71,7 @@ std::vector<Rank> Pool::look(LaunchLog& log, const Roll& roll) {
 }
 
 void Pool::drain(std::uint64_t id, std::vector<std::string> hosts, Calendar::time_point deadline) {
-  state_.drains[id] = {std::move(hosts), Calendar::now(),
-                       std::chrono::floor<std::chrono::milliseconds>(deadline)};
+  state_.drains[id] = {std::move(hosts), Calendar::now(), deadline};
 }
 
 void Pool::take_notices(const Scene& scene) {
@@ -84,7 +82,7 @@ void Pool::take_notices(const Scene& scene) {
     ranks_.agents().reprieve_all();
   }
   for (const std::string& host : ranks_.hosts_with_notice()) {
-    if (scene.job() == nullptr) {
+    if (!scene.roll.is_recovering) {
       let_go(host, scene);
     } else if (force_drain(host, scene)) {
       ranks_.say(fmt::format("{} has been told to end; draining it", host));
@@ -132,7 +130,7 @@ const char* Pool::cause_to_close(const Scene& scene) const {
   }
   // Every successor counts, since closing gives its berth back.
   std::size_t room = state_.successions.size();
-  for (const Berth& spare : ranks_.spares().ready()) room += ranks_.is_fit(spare) ? 1 : 0;
+  for (const Berth& spare : ranks_.spares().ready()) room += ranks_.may_be_fit(spare) ? 1 : 0;
   if (recovery_.min_ranks > 0) room += live - std::min<std::size_t>(live, recovery_.min_ranks);
   if (forced <= room || recovery_.restarts > 0) return nullptr;
   return "the ranks of a host that has been told to end have nowhere to go";
@@ -140,7 +138,7 @@ const char* Pool::cause_to_close(const Scene& scene) const {
 
 void Pool::let_go(const std::string& host, const Scene& scene) {
   ranks_.release(host);
-  ranks_.spares().note_loss(host, scene.now).next_try = scene.now + time_to_be_switched_off;
+  ranks_.spares().note_loss(host, scene.now).first_try = scene.now + time_to_be_switched_off;
 }
 
 std::vector<Rank> Pool::ranks_on(const std::vector<std::string>& hosts, const Scene& scene) const {
@@ -154,7 +152,9 @@ std::vector<Rank> Pool::ranks_on(const std::vector<std::string>& hosts, const Sc
 void Pool::find_leavers(Scene& scene) {
   scene.leavers.clear();
   std::set<std::string> hosts;
-  for (const auto& [id, drain] : state_.drains) {
+  for (auto& [id, drain] : state_.drains) {
+    // A spare's new agent may turn out to be on the same machine.
+    if (!drain.is_for_slowness) drain.hosts = machines_.all_names_of(drain.hosts);
     hosts.insert(drain.hosts.begin(), drain.hosts.end());
     for (const Rank rank : ranks_on(drain.hosts, scene)) {
       const Drain*& most_urgent = scene.leavers[rank];
@@ -171,18 +171,18 @@ void Pool::tend_hosts(const Scene& scene) {
   Spares& spares = ranks_.spares();
   for (const Rank rank : scene.roll.left_out) ranks_.vacate(rank);
   for (const Berth& berth : std::vector(spares.ready())) {
-    if (ranks_.presence_of(berth.place) == Presence::going)
+    if (ranks_.presence_of(berth.place) == Presence::going ||
+        ranks_.has_lost_its_agent(berth.place))
       spares.note_loss(berth.slot.host, scene.now);
   }
   std::vector<std::string> back;
   for (auto& [host, absence] : spares.absences()) {
     if (absence.berths.empty() || ranks_.is_draining(host)) continue;
-    const bool is_awaited = absence.until != Calendar::time_point::max();
-    const bool is_time = is_awaited && scene.now >= absence.next_try && scene.roll.is_recovering;
+    const bool is_time = absence.is_time_to_try(scene.now) && scene.roll.is_recovering;
     bool is_there = true;
     for (const Berth& berth : absence.berths) {
       // The user has added the host, so the agent of its last life is not worth a wait.
-      if (absence.until == Calendar::time_point{}) ranks_.forget_last_agent(berth.place);
+      if (absence.is_asked_for) ranks_.forget_last_agent(berth.place);
       const Presence presence = ranks_.presence_of(berth.place);
       is_there = is_there && presence == Presence::heard;
       const std::uint64_t life = ranks_.life_of(berth.place);
@@ -191,15 +191,20 @@ void Pool::tend_hosts(const Scene& scene) {
           presence == Presence::absent || (last_life != 0 && life != last_life);
       if (presence != Presence::absent || !is_time) continue;
       ranks_.summon(berth.place);
-      absence.next_try = scene.now + pause_between_tries;
+      absence.note_try(scene.now);
     }
     // An agent that the user has started anew is as good as `landfall add`.
-    const bool is_wanted = is_awaited ? scene.now >= absence.until : absence.has_lost_its_agent;
+    const bool is_wanted =
+        absence.is_asked_for ||
+        (absence.is_awaited() ? scene.now >= absence.until : absence.has_lost_its_agent);
     if (is_there && is_wanted) back.push_back(host);
   }
   for (const std::string& host : back) {
+    const bool is_added = spares.absences().at(host).is_asked_for;
+    if (is_added && refuse_second_name(host)) continue;
     ranks_.say(fmt::format("{} is ready for ranks", host));
     spares.bring_back(host);
+    if (is_added) grow_by(host, scene);
   }
 }
 
@@ -277,8 +282,10 @@ void Pool::plan_departures(const Scene& scene) {
   std::map<std::pair<Step, Plan::Deadline>, std::vector<Rank>> steps;
   for (const Plan::Item& item : job.plan().items()) {
     const Rank rank = item.member.rank;
-    const bool is_wanted =
-        item.member.is_vacancy() ? state_.successions.contains(rank) : scene.leavers.contains(rank);
+    // A process that has come too late for a view enters its open rank itself.
+    const bool is_wanted = item.member.is_vacancy()
+                               ? state_.successions.contains(rank) || job.is_open(rank)
+                               : scene.leavers.contains(rank);
     if (!is_wanted) steps[{Step::withdrawn, Plan::Deadline::max()}].push_back(rank);
   }
   std::int64_t room = room_to_shrink(scene);
@@ -310,8 +317,12 @@ void Pool::plan_departures(const Scene& scene) {
     const bool is_sure = !state_.is_closing && (state_.successions.contains(rank) || room >= 0);
     if (step == Step::last || (step == Step::due && !is_sure)) step = Step::vital;
     if (step == Step::vital && state_.is_closing && is_alone) step = Step::last;
-    if (item == nullptr || item->step != step || item->deadline != drain->deadline)
-      steps[{step, drain->deadline}].push_back(rank);
+    // The log has deadlines in whole milliseconds.
+    if (!drain->announced)
+      drain->announced =
+          std::chrono::floor<std::chrono::milliseconds>(drain->deadline + scene.to_wall_clock);
+    if (item == nullptr || item->step != step || item->deadline != drain->announced)
+      steps[{step, *drain->announced}].push_back(rank);
   }
   // Those that are expected come first, and hold back the notice of the others.
   for (const auto& [step, ranks] : steps) scene.log.plan(ranks, step.first, step.second);

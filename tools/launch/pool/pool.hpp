@@ -5,6 +5,7 @@
 
 #include "launch/base/launch_log.hpp"
 #include "launch/base/recovery.hpp"
+#include "launch/pool/machines.hpp"
 #include "launch/pool/pool_request.hpp"
 #include "launch/pool/remote_ranks.hpp"
 #include "launch/pool/slow_hosts.hpp"
@@ -31,9 +32,9 @@ class Pool {
 
   /// Returns the vacant ranks that have come to life.
   std::vector<Rank> look(LaunchLog& log, const Roll& roll);
-  /// For a job that would otherwise fail: makes spares of the hosts that it has left for being
-  /// slow, and of those that it was about to move to. False if there are none.
-  bool fall_back_on_slow_hosts(LaunchLog& log, const Roll& roll);
+  /// For a job that would otherwise fail. It takes slow hosts, those that are heard during the
+  /// pause after a loss, and spares that have been silent for a moment. False if there are none.
+  bool fall_back_on_any_host(LaunchLog& log, const Roll& roll);
   /// The process that the rank's successor is to follow, if it has one.
   [[nodiscard]] std::optional<wire::Member> predecessor_of(Rank rank) const;
   /// Whether the log names a successor that is not yet its rank's process here.
@@ -62,6 +63,8 @@ class Pool {
     Calendar::time_point deadline{};
     bool is_forced = false;        ///< The host goes whatever the job does, as after SIGTERM.
     bool is_for_slowness = false;  ///< Then no rank leaves without a successor.
+    /// The deadline by this host's wall clock, for the program.
+    mutable std::optional<Plan::Deadline> announced{};
 
     static auto fields(auto& m) {
       return std::tie(m.hosts, m.began, m.deadline, m.is_forced, m.is_for_slowness);
@@ -104,6 +107,7 @@ class Pool {
     const Roll& roll;
     Calendar::time_point now;
     std::map<Rank, const Drain*> leavers{};  ///< With the drain that is most urgent for each.
+    Calendar::duration to_wall_clock = std::chrono::system_clock::now() - Calendar::now();
 
     /// The newest stage, if it works in views. Only that can follow a plan.
     [[nodiscard]] const Job* job() const;
@@ -111,10 +115,17 @@ class Pool {
 
   // Requests, in pool_requests.cpp.
   void take_requests(const Scene& scene);
-  void take(const PoolRequest& request, const Scene& scene);
-  void check_drain(const std::vector<std::string>& hosts, const Scene& scene) const;
+  /// False if it has to wait for the name server.
+  bool take(const PoolRequest& request, bool may_wait, const Scene& scene);
+  void check_drain(const std::vector<std::string>& hosts, const Scene& scene);
   void add(const PoolRequest& request, const std::vector<HostSlot>& slots, const Scene& scene);
+  /// For a host that the user has added, once it is ready.
+  void grow_by(const std::string& host, const Scene& scene);
+  /// False unless it is a machine that the job has under another name.
+  bool refuse_second_name(const std::string& host);
+  /// The command hears of it at the next look, when the ledger has what this one has changed.
   void settle(std::uint64_t id, PoolAnswer answer);
+  void give_answers();
   void judge_drains(const Scene& scene);
   std::optional<PoolAnswer> judge(const Drain& drain, const Scene& scene);
   [[nodiscard]] std::string explain_delay(Rank rank, const Scene& scene) const;
@@ -125,6 +136,11 @@ class Pool {
   bool review_work(const Scene& scene);
   void act_on(const std::vector<SlowHosts::Finding>& findings, const Scene& scene);
   bool has_settled_move(const Drain& drain, const Scene& scene);
+  /// Makes spares of the hosts that the job has left for being slow, and of those that it was about
+  /// to move to. False if there are none.
+  bool fall_back_on_slow_hosts(LaunchLog& log, const Roll& roll);
+  /// Of the hosts that are heard again.
+  void end_pauses();
 
   // Hosts and ranks, in pool.cpp.
   /// Gives these hosts back by then. `id` names the drain, and is new.
@@ -157,9 +173,13 @@ class Pool {
   State state_;
   bool is_closed_ = false;
   Clock::time_point next_review_{};
+  Machines machines_{ranks_};
+  std::map<std::string, std::string> second_names_;  ///< With the first, of hosts that are refused.
+  std::map<std::uint64_t, PoolAnswer> settled_;
+  const std::string job_ = ranks_.agents().setup().id_of_ranks();
 
-  std::mutex mutex_;  ///< For the rest.
-  std::vector<PoolRequest> requests_;
+  std::mutex mutex_;                                                 ///< For the rest.
+  std::vector<std::pair<PoolRequest, Clock::time_point>> requests_;  ///< With when each came.
   std::map<std::uint64_t, PoolAnswer> answers_;
   bool has_ended_ = false;
 };

@@ -23,10 +23,12 @@ struct PoolRequest {
   Kind kind = Kind::drain;
   std::string hosts{};  ///< As a hosts file has them.
   std::uint64_t within_ms = 0;
+  /// The id of the ranks, as the command's folder has it. A later job may have the same secret.
+  std::string job{};
   bool knows_its_rack = false;  ///< An agent that enlists has LANDFALL_RACK.
 
   static auto fields(auto& m) {
-    return std::tie(m.id, m.kind, m.hosts, m.within_ms, m.knows_its_rack);
+    return std::tie(m.id, m.kind, m.hosts, m.within_ms, m.job, m.knows_its_rack);
   }
 };
 

@@ -1,15 +1,12 @@
 // The part of `Pool` that takes the users' requests, and decides when each is done or has failed.
-#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <csignal>
 #include <thread>
 
-#include "bootstrap/directory/resolver.hpp"
 #include "bootstrap/text.hpp"
 #include "launch/pool/pool.hpp"
-#include "launch/process/system.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -21,6 +18,7 @@ using Step = membership::Plan::Step;
 
 /// A rank to which the plan has been applied is gone in a moment, so a drain waits for that.
 constexpr auto time_to_leave = 3s;
+constexpr auto time_for_names = 3s;
 constexpr std::size_t most_answers = 1024;
 
 template <typename... Args>
@@ -34,24 +32,20 @@ std::vector<std::string> hosts_in(const std::vector<HostSlot>& slots) {
   return {hosts.begin(), hosts.end()};
 }
 
-/// As far as its name tells. Addresses of the loopback are how one machine plays many.
-bool is_this_host(const std::string& host, const AgentSetup& setup) {
-  const auto address = bootstrap::literal_address(host);
-  if (address)
-    return !bootstrap::is_loopback(*address) && std::ranges::count(setup.supervisor, host) > 0;
-  const std::string own = absl::AsciiStrToLower(own_host());
-  return host.substr(0, host.find('.')) == own.substr(0, own.find('.'));
-}
-
 }  // namespace
 
 void Pool::answer(Carrier& caller, const Message& message) {
   const auto request = wire::unpack<PoolRequest>(message.text);
   if (message.kind != Message::Kind::request || !request) return;
+  if (request->kind != PoolRequest::Kind::enlist && request->job != job_) {
+    const PoolAnswer refusal{Outcome::failed,
+                             "that folder's job has ended, and another runs in its place"};
+    return caller.send({.kind = Message::Kind::request, .text = wire::pack(refusal)});
+  }
   const std::scoped_lock lock(mutex_);
   const auto [known, is_new] = answers_.try_emplace(request->id);
   if (is_new) {
-    requests_.push_back(*request);
+    requests_.emplace_back(*request, Clock::now());
     ::kill(::getpid(), SIGCHLD);
   }
   PoolAnswer answer = known->second;
@@ -63,6 +57,7 @@ void Pool::answer(Carrier& caller, const Message& message) {
 }
 
 void Pool::close() {
+  give_answers();
   std::unique_lock lock(mutex_);
   has_ended_ = true;
   const bool is_awaited = std::ranges::any_of(
@@ -72,46 +67,59 @@ void Pool::close() {
 }
 
 void Pool::settle(std::uint64_t id, PoolAnswer answer) {
+  settled_[id] = std::move(answer);
+  ::kill(::getpid(), SIGCHLD);
+}
+
+void Pool::give_answers() {
   const std::scoped_lock lock(mutex_);
-  if (answers_.size() > most_answers)
+  if (answers_.size() > most_answers && !settled_.empty())
     std::erase_if(answers_, [](const auto& each) { return each.second.state != Outcome::pending; });
-  answers_[id] = std::move(answer);
+  for (auto& [id, answer] : std::exchange(settled_, {})) answers_[id] = std::move(answer);
 }
 
 void Pool::take_requests(const Scene& scene) {
   std::unique_lock lock(mutex_);
-  const std::vector<PoolRequest> requests = std::exchange(requests_, {});
+  const auto requests = std::exchange(requests_, {});
   lock.unlock();
-  for (const PoolRequest& request : requests) {
+  for (const auto& [request, came_at] : requests) {
     // An earlier supervisor may have begun it.
     if (state_.drains.contains(request.id) || state_.additions.contains(request.id)) continue;
     try {
-      take(request, scene);
+      if (take(request, Clock::now() < came_at + time_for_names, scene)) continue;
+      const std::scoped_lock again(mutex_);
+      requests_.emplace_back(request, came_at);
     } catch (const std::exception& error) {
       settle(request.id, {Outcome::failed, error.what()});
     }
   }
 }
 
-void Pool::take(const PoolRequest& request, const Scene& scene) {
+bool Pool::take(const PoolRequest& request, bool may_wait, const Scene& scene) {
   if (!recovery_.is_on()) {
     refuse(
         "that job's hosts cannot change, since it was started without --spare-hosts, --min-ranks, "
         "--max-ranks or --restart");
   }
   const std::vector<HostSlot> slots = parse_hosts(request.hosts, "the list of hosts");
-  if (request.kind != PoolRequest::Kind::drain) return add(request, slots, scene);
-  const std::vector<std::string> hosts = hosts_in(slots);
+  if (request.kind != PoolRequest::Kind::drain) {
+    add(request, slots, scene);
+    return true;
+  }
+  bool has_all_names = true;
+  const std::vector<std::string> hosts = machines_.look_up_names_of(hosts_in(slots), has_all_names);
+  if (!has_all_names && may_wait) return false;
   check_drain(hosts, scene);
   ranks_.say(fmt::format("draining {}", fmt::join(hosts, ", ")));
   drain(request.id, hosts, scene.now + request.within_ms * 1ms);
+  return true;
 }
 
-void Pool::check_drain(const std::vector<std::string>& hosts, const Scene& scene) const {
+void Pool::check_drain(const std::vector<std::string>& hosts, const Scene& scene) {
   const AgentSetup& setup = ranks_.agents().setup();
   for (const std::string& host : hosts) {
     if (ranks_.places_of(host).empty()) refuse("{} is not among the job's hosts", host);
-    if (!setup.is_lasting() && is_this_host(host, setup)) {
+    if (!setup.is_lasting() && machines_.is_here(host)) {
       refuse("the job would end with {}, on which its launcher runs; start it with --detach", host);
     }
   }
@@ -156,30 +164,47 @@ void Pool::add(const PoolRequest& request, const std::vector<HostSlot>& slots, c
   }
   if (!request.knows_its_rack) ranks_.take_racks(slots);
   Spares& spares = ranks_.spares();
-  std::size_t count = scene.roll.live.size() + count_comers();
-  const std::size_t lacking = state_.wanted - std::min<std::size_t>(state_.wanted, count);
   for (const std::string& host : hosts) {
     if (ranks_.places_of(host).empty()) ranks_.add_host(host, slots);
-    const auto is_there = [&](const Berth& berth) { return berth.slot.host == host; };
-    count += std::ranges::count_if(spares.ready(), is_there);
-    const auto absence = spares.absences().find(host);
     ranks_.forget_problem(host);
+    second_names_.erase(host);
+    grow_by(host, scene);
+    const auto absence = spares.absences().find(host);
     if (absence == spares.absences().end()) continue;
-    absence->second.is_whole = true;
-    absence->second.until = absence->second.next_try = {};
+    absence->second.is_whole = absence->second.is_asked_for = true;
+    absence->second.next_try = {};
   }
-  // Earlier additions may still be on their way. And the ranks that the job lacks stay wanted, as
-  // far as other hosts are ready or may yet return for them.
-  std::size_t others = std::ranges::count_if(spares.ready(), [&](const Berth& berth) {
-    return std::ranges::find(hosts, berth.slot.host) == hosts.end();
-  });
-  for (const auto& [host, absence] : spares.absences())
-    (absence.until == Calendar::time_point{} ? count : others) += absence.berths.size();
-  count += std::min(lacking, others);
-  state_.wanted = std::max<Rank>(state_.wanted, std::min<std::size_t>(count, ranks_.size()));
   if (is_enlisting)
     return settle(request.id, {Outcome::done, "", ranks_.places_of(hosts.at(0)).at(0)});
   state_.additions[request.id] = {hosts, scene.now + request.within_ms * 1ms};
+}
+
+/// The ranks that the job lacks stay wanted, as far as other hosts are ready or may yet return for
+/// them.
+void Pool::grow_by(const std::string& host, const Scene& scene) {
+  Spares& spares = ranks_.spares();
+  const std::size_t count = scene.roll.live.size() + count_comers();
+  const std::size_t lacking = state_.wanted - std::min<std::size_t>(state_.wanted, count);
+  const std::size_t own = std::ranges::count_if(
+      spares.ready(), [&](const Berth& berth) { return berth.slot.host == host; });
+  std::size_t others = spares.ready().size() - own;
+  for (const auto& [other, absence] : spares.absences())
+    others += other == host || absence.is_asked_for ? 0 : absence.berths.size();
+  const std::size_t room = count + own + std::min(lacking, others);
+  state_.wanted = std::max<Rank>(state_.wanted, std::min<std::size_t>(room, ranks_.size()));
+}
+
+bool Pool::refuse_second_name(const std::string& host) {
+  for (const std::string& other : machines_.all_names_of({host})) {
+    const auto absence = ranks_.spares().absences().find(other);
+    if (absence != ranks_.spares().absences().end() && absence->second.is_whole) continue;
+    second_names_[host] = other;
+    ranks_.say(fmt::format("{} is not added: it is the same machine as {}", host, other));
+    ranks_.spares().set_aside(host).has_lost_its_agent = false;
+    ranks_.release(host);
+    return true;
+  }
+  return false;
 }
 
 void Pool::judge_additions(const Scene& scene) {
@@ -190,13 +215,18 @@ void Pool::judge_additions(const Scene& scene) {
     for (const std::string& host : each.second.hosts) {
       const auto absence = spares.absences().find(host);
       if (absence == spares.absences().end() || absence->second.berths.empty()) continue;
-      const std::string problem = ranks_.problem_of(host);
+      const std::string problem = second_names_.contains(host)
+                                      ? "it is the same machine as " + second_names_.at(host)
+                                      : ranks_.problem_of(host);
       if (problem.empty() && scene.now < each.second.deadline) return false;
       failed.push_back(host);
       causes += fmt::format("{}{} is not added: {}", causes.empty() ? "" : "; ", host,
                             problem.empty() ? "no agent has answered there in time" : problem);
     }
-    for (const std::string& host : failed) spares.set_aside(host).has_lost_its_agent = false;
+    for (const std::string& host : failed) {
+      Spares::Absence& absence = spares.absences().at(host);
+      absence.is_asked_for = absence.has_lost_its_agent = false;
+    }
     settle(each.first, {failed.empty() ? Outcome::done : Outcome::failed, causes});
     return true;
   });
@@ -233,7 +263,7 @@ std::optional<PoolAnswer> Pool::judge(const Drain& drain, const Scene& scene) {
                                 "its ranks have gone, but some of the job's output is not yet "
                                 "written, or copied to hosts that stay"};
   if (drain.is_forced) {
-    const bool is_in_vain = scene.job() == nullptr;
+    const bool is_in_vain = !scene.roll.is_recovering;
     is_closed_ |=
         state_.is_closing && (is_in_vain || is_late || std::ranges::any_of(ranks, is_dismissed));
     // For lack of any other place, its ranks may be waiting for the host's next agent.
@@ -244,7 +274,7 @@ std::optional<PoolAnswer> Pool::judge(const Drain& drain, const Scene& scene) {
       return PoolAnswer{Outcome::failed, "its agent has gone, and its ranks have no other host"};
     const bool is_in_use = !ranks.empty() || has_a_successor || has_output;
     if (is_in_use && !is_in_vain && !is_late && !is_closed_) return std::nullopt;
-    let_go(drain.hosts.front(), scene);
+    for (const std::string& host : drain.hosts) let_go(host, scene);
     if (ranks.empty()) return has_output ? lacks_a_copy : PoolAnswer{Outcome::done};
     if (is_closed_) return PoolAnswer{Outcome::failed, "the job ends"};
   } else if (ranks.empty()) {

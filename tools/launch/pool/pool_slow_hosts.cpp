@@ -1,4 +1,5 @@
-// The part of `Pool` that moves ranks from slow hosts to spares.
+// The part of `Pool` that moves ranks from slow hosts to spares, and that falls back on hosts in
+// need.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -95,6 +96,28 @@ bool Pool::has_settled_move(const Drain& drain, const Scene& scene) {
                          explain_delay(ranks.front(), scene)));
   state_.slow_hosts.call_off(host);
   return true;
+}
+
+void Pool::end_pauses() {
+  const auto is_heard = [this](const Berth& berth) {
+    return ranks_.presence_of(berth.place) == RemoteRanks::Presence::heard;
+  };
+  std::vector<std::string> back;
+  for (const auto& [host, absence] : ranks_.spares().absences()) {
+    if (absence.is_awaited() && !absence.is_asked_for && !absence.berths.empty() &&
+        !ranks_.is_draining(host) && std::ranges::all_of(absence.berths, is_heard))
+      back.push_back(host);
+  }
+  for (const std::string& host : back) {
+    ranks_.say(fmt::format("{} is ready for ranks", host));
+    ranks_.spares().bring_back(host);
+  }
+}
+
+bool Pool::fall_back_on_any_host(LaunchLog& log, const Roll& roll) {
+  fall_back_on_slow_hosts(log, roll);
+  end_pauses();
+  return ranks_.fall_back_on_silent_spares();
 }
 
 bool Pool::fall_back_on_slow_hosts(LaunchLog& log, const Roll& roll) {

@@ -12,6 +12,9 @@ namespace landfall::launch {
 
 using Kind = Message::Kind;
 
+/// After a cut of 5 s, an agent takes up to a lull to call again.
+constexpr auto longest_hiccup = std::chrono::seconds(5) + pulse_period + longest_lull;
+
 void RemoteRanks::for_each_berth(absl::FunctionRef<void(const Berth&)> visit) const {
   for (const State& rank : ranks_) {
     if (rank.has_berth) visit(rank.berth);
@@ -46,8 +49,9 @@ RemoteRanks::Presence RemoteRanks::presence(Place place) const {
   if (!agents_.is_present(place)) return Presence::absent;
   const Host& host = hosts_[place];
   const bool is_going = host.has_notice || host.is_released || host.is_leaving ||
-                        agents_.silence_of(place) >= longest_lull;
+                        agents_.silence_of(place) >= longest_hiccup;
   if (is_going) return Presence::going;
+  if (agents_.silence_of(place) >= longest_lull) return Presence::silent;
   // A new supervisor knows of it only from the last.
   return agents_.has_arrived(place) ? Presence::heard : Presence::awaited;
 }
@@ -60,6 +64,21 @@ RemoteRanks::Presence RemoteRanks::presence_of(Place place) {
 std::uint64_t RemoteRanks::life_of(Place place) {
   const std::scoped_lock lock(agents_.mutex());
   return agents_.life_of(place);
+}
+
+bool RemoteRanks::has_lost_its_agent(Place place) {
+  const std::scoped_lock lock(agents_.mutex());
+  return presence(place) == Presence::absent && !hosts_[place].problem.empty();
+}
+
+std::map<std::string, std::uint64_t> RemoteRanks::machines() {
+  const std::scoped_lock lock(agents_.mutex());
+  std::map<std::string, std::uint64_t> machines;
+  for (Place place = 0; place < hosts_.size(); ++place) {
+    std::uint64_t& machine = machines[hosts_[place].name];
+    if (machine == 0) machine = agents_.hello_of(place).value_or(Hello{}).machine;
+  }
+  return machines;
 }
 
 std::vector<std::string> RemoteRanks::hosts_with_notice() {
@@ -79,15 +98,29 @@ bool RemoteRanks::is_under_notice(Rank rank) {
          (agents_.is_present(place) && !agents_.has_arrived(place));
 }
 
-bool RemoteRanks::may_take(const Berth& spare) const {
+bool RemoteRanks::may_take(const Berth& spare, bool even_if_silent) const {
   const Presence now = presence(spare.place);
   return !is_draining(spare.slot.host) && now != Presence::going &&
+         (even_if_silent || now != Presence::silent) &&
          (agents_.is_present(spare.place) || agents_.starts_agent_in(spare.place));
 }
 
 bool RemoteRanks::is_fit(const Berth& spare) {
   const std::scoped_lock lock(agents_.mutex());
   return may_take(spare);
+}
+
+bool RemoteRanks::may_be_fit(const Berth& spare) {
+  const std::scoped_lock lock(agents_.mutex());
+  return may_take(spare, /*even_if_silent=*/true);
+}
+
+bool RemoteRanks::fall_back_on_silent_spares() {
+  const std::vector<Berth>& ready = spares_.ready();
+  if (std::ranges::any_of(ready, std::bind_front(&RemoteRanks::is_fit, this))) return true;
+  takes_a_silent_spare_ =
+      std::ranges::any_of(ready, std::bind_front(&RemoteRanks::may_be_fit, this));
+  return takes_a_silent_spare_;
 }
 
 void RemoteRanks::add_host(const std::string& host, const std::vector<HostSlot>& slots) {
@@ -244,9 +277,11 @@ void RemoteRanks::relist(Rank rank) {
 std::optional<std::string> RemoteRanks::move(Rank rank, bool is_host_lost) {
   const std::scoped_lock lock(agents_.mutex());
   State& state = ranks_[rank];
+  const bool even_if_silent = std::exchange(takes_a_silent_spare_, false);
   // The lost host may be a spare that has other slots.
   const std::optional<Berth> spare = spares_.take([&](const Berth& each) {
-    return may_take(each) && !(is_host_lost && each.slot.host == state.berth.slot.host);
+    return may_take(each, even_if_silent) &&
+           !(is_host_lost && each.slot.host == state.berth.slot.host);
   });
   if (!spare) return std::nullopt;
   hosts_[state.berth.place].running.erase(rank);
@@ -259,7 +294,8 @@ std::optional<std::string> RemoteRanks::move(Rank rank, bool is_host_lost) {
 
 bool RemoteRanks::start_successor(Rank rank) {
   const std::scoped_lock lock(agents_.mutex());
-  const std::optional<Berth> spare = spares_.take(std::bind_front(&RemoteRanks::may_take, this));
+  const std::optional<Berth> spare =
+      spares_.take([this](const Berth& each) { return may_take(each); });
   if (!spare) return false;
   State& successor = successors_[rank];
   successor = {.berth = *spare,
@@ -294,7 +330,8 @@ bool RemoteRanks::take_for_successor(Place place, const Message& message) {
 bool RemoteRanks::has_lost_successor(Rank rank) {
   const std::scoped_lock lock(agents_.mutex());
   const State& successor = successors_.at(rank);
-  return successor.ending || successor.stop || presence(successor.berth.place) == Presence::going;
+  const Presence now = presence(successor.berth.place);
+  return successor.ending || successor.stop || now == Presence::silent || now == Presence::going;
 }
 
 void RemoteRanks::drop_successor(Rank rank) {

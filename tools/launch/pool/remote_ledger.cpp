@@ -21,7 +21,7 @@ Council& RemoteRanks::take_over(Ledger ledger) {
 }
 
 void RemoteRanks::recall(const Notebook& kept) {
-  kept.get("spares", spares_);
+  spares_.recall(kept);
   kept.get("resumes", resumes_);
   kept.get("unprintable", unprintable_);
   std::erase(unprintable_, agents_.setup().place);
@@ -47,7 +47,7 @@ void RemoteRanks::recall(const Notebook& kept) {
 }
 
 std::vector<Council::Stake> RemoteRanks::remember(Notebook& notebook) const {
-  notebook.put("spares", spares_);
+  spares_.remember(notebook);
   notebook.put("successors", successors_);
   notebook.put("resumes", resumes_);
   notebook.put("unprintable", unprintable_);

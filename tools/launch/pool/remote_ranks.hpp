@@ -57,16 +57,20 @@ class RemoteRanks final : public Ranks {
 
   // For the pool, on the supervisor's thread. They are in remote_hosts.cpp.
 
-  enum class Presence : std::uint8_t { absent, awaited, heard, going };
+  enum class Presence : std::uint8_t { absent, awaited, heard, silent, going };
 
   Spares& spares() { return spares_; }
   [[nodiscard]] const std::string& host_of(Rank rank) const { return ranks_[rank].berth.slot.host; }
   /// Empty for a host that the job has never had.
   [[nodiscard]] std::vector<Place> places_of(const std::string& host) const;
-  /// Of the agent there. One that has fallen silent is `going` too.
+  /// Of the agent there. One whose silence has outlasted a hiccup is `going` too.
   Presence presence_of(Place place);
   /// Of the agent there, or 0.
   std::uint64_t life_of(Place place);
+  /// Whether the place has had an agent, or been tried, and has none now.
+  bool has_lost_its_agent(Place place);
+  /// As each host's agent has said, or 0. See `own_machine`.
+  std::map<std::string, std::uint64_t> machines();
   /// Those whose agents have had SIGTERM, and have not been released.
   std::vector<std::string> hosts_with_notice();
   /// Whether the rank's process is a child of such an agent, or was one.
@@ -75,6 +79,11 @@ class RemoteRanks final : public Ranks {
   void set_draining(std::set<std::string> hosts);
   [[nodiscard]] bool is_draining(const std::string& host) const { return draining_.contains(host); }
   bool is_fit(const Berth& spare);
+  /// Or has only been silent for a moment, which proves nothing.
+  bool may_be_fit(const Berth& spare);
+  /// For a job that would otherwise fail: the next `move` takes such a spare if there is no better.
+  /// False if there is none at all.
+  bool fall_back_on_silent_spares();
   /// For a job that is closing. Any heir would be about to leave too, and none would give a status.
   void stay_in_office(bool stays) { stays_in_office_ = stays; }
   /// With those of `slots` that are on it. It is away until it has an agent.
@@ -155,7 +164,7 @@ class RemoteRanks final : public Ranks {
   void for_each_berth(absl::FunctionRef<void(const Berth&)> visit) const;
   void name_hosts();
   [[nodiscard]] Presence presence(Place place) const;
-  [[nodiscard]] bool may_take(const Berth& spare) const;
+  [[nodiscard]] bool may_take(const Berth& spare, bool even_if_silent = false) const;
   void free_berth(State& state, bool is_host_lost);
   /// Tells all hosts where the rank is now.
   void relist(Rank rank);
@@ -180,6 +189,7 @@ class RemoteRanks final : public Ranks {
   /// Where supervisors could not print, and have handed over for that.
   std::vector<Place> unprintable_;
   bool stays_in_office_ = false;
+  bool takes_a_silent_spare_ = false;
   unsigned resumes_ = 0;
   Agents agents_;
   std::optional<Council> council_;

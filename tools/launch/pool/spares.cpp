@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace landfall::launch {
+namespace {
+
+constexpr std::string_view page_of_host = "absence of ";
+constexpr std::chrono::seconds shortest_pause_between_tries{5};
+constexpr std::chrono::minutes longest_pause_between_tries{5};
+
+}  // namespace
 
 std::vector<Berth> berths_for(std::span<const HostSlot> slots,
                               absl::FunctionRef<Place(const HostSlot&)> place_for) {
@@ -11,6 +18,31 @@ std::vector<Berth> berths_for(std::span<const HostSlot> slots,
   for (const HostSlot& slot : slots)
     berths.push_back({slot, place_for(slot), std::move(turns[berths.size()])});
   return berths;
+}
+
+void Spares::Absence::note_try(Calendar::time_point now) {
+  const Calendar::duration tried_for = is_asked_for ? Calendar::duration{} : now - first_try;
+  next_try = now + std::clamp<Calendar::duration>(tried_for / 20, shortest_pause_between_tries,
+                                                  longest_pause_between_tries);
+}
+
+void Spares::remember(Notebook& notebook) const {
+  notebook.put("spares", ready_);
+  std::map<std::string, Page> pages;
+  for (const auto& [host, losses] : losses_) pages[host].losses = losses;
+  for (const auto& [host, absence] : absences_) pages[host].absence = absence;
+  for (const auto& [host, page] : pages) notebook.put(std::string(page_of_host) + host, page);
+}
+
+void Spares::recall(const Notebook& kept) {
+  kept.get("spares", ready_);
+  for (const auto& [name, text] : kept.pages) {
+    Page page;
+    if (!name.starts_with(page_of_host) || !kept.get(name, page)) continue;
+    const std::string host = name.substr(page_of_host.size());
+    losses_[host] = page.losses;
+    if (page.absence) absences_[host] = std::move(*page.absence);
+  }
 }
 
 void Spares::for_each(absl::FunctionRef<void(const Berth&)> visit) const {
@@ -35,7 +67,7 @@ void Spares::put(const Berth& berth) {
 Spares::Absence& Spares::set_aside(const std::string& host) {
   Absence& absence = absences_[host];
   absence.is_whole = true;
-  absence.is_slow = false;
+  absence.is_slow = absence.is_asked_for = false;
   absence.until = Calendar::time_point::max();
   const auto is_there = [&](const Berth& berth) { return berth.slot.host == host; };
   std::ranges::copy_if(ready_, std::back_inserter(absence.berths), is_there);
@@ -51,11 +83,12 @@ Spares::Absence& Spares::note_loss(const std::string& host, Calendar::time_point
       first_pause * (1 << std::min<std::uint32_t>(losses.count++, 16)), longest_pause);
   losses.forgotten_at = now + pause + longest_pause;
   Absence& absence = set_aside(host);
-  absence.until = absence.next_try = now + pause;
+  absence.until = absence.first_try = now + pause;
   return absence;
 }
 
 void Spares::bring_back(const std::string& host) {
+  losses_.try_emplace(host);  // So that its page says so.
   if (auto absence = absences_.extract(host))
     std::ranges::move(absence.mapped().berths, std::back_inserter(ready_));
 }
@@ -63,7 +96,7 @@ void Spares::bring_back(const std::string& host) {
 void Spares::set_aside_as_slow(const std::string& host, Calendar::time_point until) {
   if (absences_[host].is_whole) return;
   Absence& absence = set_aside(host);
-  absence.until = absence.next_try = until;
+  absence.until = absence.first_try = until;
   absence.is_slow = true;
 }
 

@@ -10,6 +10,7 @@
 
 #include "bootstrap/directory/berths.hpp"
 #include "landfall/hosts.hpp"
+#include "launch/base/calendar.hpp"
 #include "launch/base/notebook.hpp"
 #include "launch/base/place.hpp"
 
@@ -36,9 +37,6 @@ struct Berth {
 std::vector<Berth> berths_for(std::span<const HostSlot> slots,
                               absl::FunctionRef<Place(const HostSlot&)> place_for);
 
-/// The next supervisor's steady clock has another start.
-using Calendar = std::chrono::system_clock;
-
 /// The berths that have no process: those that are ready for one, and those of hosts that are away.
 class Spares {
  public:
@@ -51,15 +49,28 @@ class Spares {
     bool is_whole = false;
     /// When it may be used again. The maximum: once the user has added it.
     Calendar::time_point until = Calendar::time_point::max();
-    Calendar::time_point next_try{};  ///< To start an agent there.
+    Calendar::time_point first_try{};  ///< To start an agent there.
+    bool is_asked_for = false;         ///< The user is adding it, whatever those two say.
     bool has_lost_its_agent = false;
     bool is_slow = false;  ///< Nothing else speaks against it.
     /// The life of the agent that was last seen in each place. The next may follow it with no gap.
     std::map<Place, std::uint64_t> lives{};
+    /// No other supervisor needs it, and each change of a page goes to all agents.
+    Calendar::time_point next_try{};
+
+    /// Whether the job wants it back, now or later.
+    [[nodiscard]] bool is_awaited() const {
+      return is_asked_for || until != Calendar::time_point::max();
+    }
+    [[nodiscard]] bool is_time_to_try(Calendar::time_point now) const {
+      return is_awaited() && now >= next_try && (is_asked_for || now >= first_try);
+    }
+    /// The longer a host has been gone, the less likely it is to return.
+    void note_try(Calendar::time_point now);
 
     static auto fields(auto& m) {
-      return std::tie(m.berths, m.is_whole, m.until, m.next_try, m.has_lost_its_agent, m.is_slow,
-                      m.lives);
+      return std::tie(m.berths, m.is_whole, m.until, m.first_try, m.is_asked_for,
+                      m.has_lost_its_agent, m.is_slow, m.lives);
     }
   };
 
@@ -86,7 +97,9 @@ class Spares {
   /// That host, or else all. Returns whether any was away only for being slow.
   bool bring_back_if_slow(const std::optional<std::string>& host = {});
 
-  static auto fields(auto& m) { return std::tie(m.ready_, m.absences_, m.losses_); }
+  /// Each host that has been away has a page of its own.
+  void remember(Notebook& notebook) const;
+  void recall(const Notebook& kept);
 
  private:
   struct Losses {
@@ -96,9 +109,16 @@ class Spares {
     static auto fields(auto& m) { return std::tie(m.count, m.forgotten_at); }
   };
 
+  struct Page {
+    std::optional<Absence> absence{};
+    Losses losses{};
+
+    static auto fields(auto& m) { return std::tie(m.absence, m.losses); }
+  };
+
   std::vector<Berth> ready_;
   std::map<std::string, Absence> absences_;
-  std::map<std::string, Losses> losses_;
+  std::map<std::string, Losses> losses_;  ///< Of every host that has been away.
 };
 
 }  // namespace landfall::launch

@@ -161,7 +161,7 @@ Ending::Remedy Supervisor::recover_from(const Ending& end) {
   const bool is_host_lost = !ranks_.is_host_well(end);
   if ((!is_host_lost && restart(end)) || move(end, is_host_lost)) return Remedy::restarted;
   if (go_on_without(end)) return Remedy::left_out;
-  if (pool_ != nullptr && pool_->fall_back_on_slow_hosts(*log_, {live_, left_out_}) &&
+  if (pool_ != nullptr && pool_->fall_back_on_any_host(*log_, {live_, left_out_}) &&
       move(end, is_host_lost))
     return Remedy::restarted;
   if (is_host_lost && restart(end)) return Remedy::restarted;

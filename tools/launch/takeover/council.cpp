@@ -72,7 +72,8 @@ void Council::send_more() {
     const auto [messages, is_new] = messages_after_.try_emplace(follower.position);
     for (const Record& record :
          is_new ? ledger_.records_after(follower.position) : std::vector<Record>{})
-      messages->second.push_back({.kind = Kind::record, .text = wire::pack(record)});
+      messages->second.push_back(
+          {.kind = Kind::record, .number = Calendar::reading(), .text = wire::pack(record)});
     for (const Message& message : messages->second) {
       agents_.send(place, message);
       ++follower.awaited;

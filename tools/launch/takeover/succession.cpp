@@ -5,6 +5,7 @@
 #include "bootstrap/background.hpp"
 #include "bootstrap/rpc/interfaces.hpp"
 #include "bootstrap/rpc/listener.hpp"
+#include "launch/base/calendar.hpp"
 #include "launch/process/input_socket.hpp"
 
 namespace landfall::launch {
@@ -149,6 +150,7 @@ void Succession::found(const Pages& pages) {
 }
 
 Message Succession::take_record(const Message& message) {
+  Calendar::follow(message.number);
   ledger_.apply(wire::unpack<Record>(message.text).value_or(Record{}));
   return {.kind = Kind::recorded, .text = wire::pack(ledger_.position())};
 }
@@ -199,7 +201,9 @@ void Succession::start_supervisor(std::uint64_t term) {
   exit_.reset();
   Carrier& carrier = to_supervisor_.emplace(std::move(input.ours));
   carrier.watch(poller_);
-  carrier.send({.kind = Kind::record, .text = wire::pack(ledger_.records_after({}).at(0))});
+  carrier.send({.kind = Kind::record,
+                .number = Calendar::reading(),
+                .text = wire::pack(ledger_.records_after({}).at(0))});
   carrier.send({.kind = Kind::setup, .number = term, .text = setup_.encode()});
 }
 

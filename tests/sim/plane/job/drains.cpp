@@ -34,7 +34,7 @@ Drain begin_drain(Cluster& cluster) {
   std::iota(all.begin(), all.end(), 0);
   take_step(cluster, all, Step::withdrawn);
   world().sleep_for(100ms);
-  cluster.plan.heeds_notices = true;
+  cluster.plan.heeds_notices = cluster.plan.lets_ranks_return = true;
 
   Drain drain{.stayers = cluster.ranks()};
   while (drain.stayers.size() > 1 && (drain.waves == 0 || random().one_in(2))) {

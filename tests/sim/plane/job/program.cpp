@@ -88,7 +88,8 @@ class Program {
 
   bool commit(const View& view, std::uint64_t number) {
     const Time posted_at = world().now();
-    const Notice notice = plan_.heeds_notices ? view.notice() : Notice();
+    Notice notice = plan_.lets_ranks_return ? view.notice() : Notice();
+    if (!plan_.heeds_notices) notice.leaving.clear();
     witness_.note_consent(view, number, notice);
     const Completion done = block_on([&](auto then) {
       Commit commit{number, Witness::note_for(view.number())};

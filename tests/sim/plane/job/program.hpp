@@ -10,6 +10,7 @@ struct Plan {
   Duration step_time = 300ms;
   bool do_all_commit = false;  ///< Otherwise the lowest member does.
   bool heeds_notices = false;
+  bool lets_ranks_return = false;  ///< It still heeds the notice of one that has been drained.
   std::uint64_t last_step = UINT64_MAX;
 };
 
