@@ -36,7 +36,8 @@ found, but not its kind: a keeper counts reports that are up to 4 s old, so it c
 `keeper/keeper_with_its_own_entry_comes_back` has that case. So ranks now act only on backed changes, and drop the others.
 
 The first form of that was too strict. Ten of about 3,000 schedules of `simulate --views` hung, since a replaced process ran on while its
-replacement could never be backed, and the operator could not call its rank dead. A process now acts on its own end after 5 s.
+replacement could never be backed, and the operator could not call its rank dead. A process now acts on its own end if no backing comes in half a second. With 5 s, one
+schedule in 10,000 still hung so. To count its vote for the change would be neater, but changes whom a keeper may count, and was not tried.
 
 `keepers.pml` had only asked whether two histories can both be relied on, and they could not. It now also asks whether each holder can follow
 a keeper that is sure. With the old rule, `KEEP_CHANGES`, that fails after 19,230 states.

@@ -70,6 +70,7 @@ Options options_for(Rank rank, Rank size) {
   options.size = size;
   options.job_dir = options.hosts_file = options.host_list = options.keeper = "";
   options.restarted = false;
+  if (options.program.empty()) options.program = "StarPU-MPI";  // MPI lets several be one job.
   return options;
 }
 

@@ -1,4 +1,4 @@
-# After a takeover, a vacant rank's replacement was refused (open)
+# After a takeover, a vacant rank's replacement was refused
 
 **Found** by a model-made test, in one of 1,000 simulated schedules of rival keepers: seed 31052 of
 `feud`, with `journal/patches/rival-keepers.patch` on 83539fa1 and a `chat_period` of 100 ms.
@@ -12,6 +12,6 @@ never backed. Rank 5 acted on it, and its heartbeats spread that generation afte
 won lacks it, so each new process takes a generation that the ranks already know with another life.
 It would then fail every time.
 
-**Possible fix.** A rank tells its engine only of changes that are backed.
+**Fix.** [A rank acts only on changes that are backed](keeper-enters-a-crash-alone.md), and drops the others.
 
-**Test.** None.
+**Test.** `keeper/unbacked_replacement_shuts_a_rank_out`, which shows that symptom on real processes of 0.6.

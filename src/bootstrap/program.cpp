@@ -12,6 +12,8 @@
 #include <array>
 #include <cerrno>
 #include <cstring>
+#include <filesystem>
+#include <fstream>
 #include <span>
 #include <vector>
 
@@ -101,13 +103,31 @@ std::string hash_of(const dl_phdr_info& executable) {
   return fmt::format("{:02x}", fmt::join(hash, ""));
 }
 
+/// If the executable is a known interpreter: its first argument that is no option, without the
+/// folder. Other programs' ranks may each have their own arguments.
+std::string script_of_this_process() {
+  constexpr std::array interpreters{"python", "pypy", "julia", "lua", "luajit", "perl", "ruby"};
+  std::error_code error;
+  std::string name = std::filesystem::read_symlink("/proc/self/exe", error).filename();
+  name.resize(std::min(name.size(), name.find_first_of("0123456789 ")));
+  if (std::ranges::count(interpreters, name) == 0) return {};
+  std::ifstream arguments("/proc/self/cmdline");
+  std::string word;
+  for (std::getline(arguments, word, '\0'); std::getline(arguments, word, '\0');) {
+    if (!word.starts_with('-')) return std::filesystem::path(word).filename();
+  }
+  return {};
+}
+
 /// The name plays no part in the identity, since hosts may have the executable under other names.
 std::string this_executable() {
   const dl_phdr_info executable = loaded_executable();
   const std::string id = build_id_of(executable);
   const std::string build = id.empty() ? "hash " + hash_of(executable) : "build " + id;
-  return fmt::format("{:016x} {:.18}{}{}", hash_of_stage(build), build, before_file_name,
-                     std::string_view(program_invocation_short_name).substr(0, longest_name_bytes));
+  std::string script = script_of_this_process();
+  if (!script.empty()) script.insert(0, " ");
+  return fmt::format("{:016x} {:.18}{}{}", hash_of_stage(build + script), build, before_file_name,
+                     (program_invocation_short_name + script).substr(0, longest_name_bytes));
 }
 
 std::string name_of(std::string_view program) {
@@ -117,7 +137,7 @@ std::string name_of(std::string_view program) {
 }  // namespace
 
 std::string program_of(const Options& options) {
-  if (options.exchange || options.size == 1) return {};
+  if (options.size == 1) return {};
   if (!options.program.empty()) {
     return fmt::format("{:016x} LANDFALL_PROGRAM={}", hash_of_stage(options.program),
                        options.program.substr(0, longest_name_bytes));

@@ -11,8 +11,7 @@ namespace landfall::bootstrap {
 
 inline constexpr std::size_t longest_program_bytes = 124;
 
-/// Empty where there is nothing to check: in a job of one, and where the program's own exchange
-/// says who belongs.
+/// Empty in a job of one, where there is nothing to check.
 std::string program_of(const Options& options);
 
 bool is_same_program(std::string_view one, std::string_view other);

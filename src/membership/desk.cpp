@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "membership/removing_commit.hpp"
+
 namespace landfall::membership {
 namespace {
 
@@ -12,6 +14,11 @@ using Origin = Mandate::Origin;
 constexpr auto time_for_a_spare = 1s;
 /// Other ranks are asked for the same entries only after this time.
 constexpr auto time_for_a_delivery = 500ms;
+
+bool is_ordinary_commit(const Entry& entry) {
+  return entry.is_a_stand_in() ||
+         (entry.kind == Entry::Kind::commit && entry.number < removing_commit);
+}
 
 }  // namespace
 
@@ -59,9 +66,13 @@ Reply Desk::answer(Request request, Clock::time_point now) {
 Reply Desk::take(const request::Read& read, Clock::time_point now) {
   if (read.is_spare) has_spares_until_ = now + time_for_a_spare;
   std::string entries;
-  for (const Entry& entry : log_.storage().read(read.from)) entries += encode(entry);
+  std::uint64_t end = read.from;
+  for (const Entry& entry : log_.storage().read(read.from)) {
+    entries += encode(entry);
+    end += entry.indices();
+  }
   if (!entries.empty()) log_.refresh();
-  return reply::Entries{std::move(entries), following()};
+  return reply::Entries{std::move(entries), following(), end >= log_.length()};
 }
 
 Reply Desk::take(const request::Inquire& inquiry, Clock::time_point now) {
@@ -173,9 +184,23 @@ Reply Desk::take(const request::Offer& offer, Clock::time_point now) {
     return reply::Receipt{.is_refused = true};
   if (entries[0].kind == Entry::Kind::abort) note_abort(entries[0]);
   log_.refresh();
-  if (offer.index == log_.length()) take_offer(entries[0], now);
+  const bool is_current = offer.index == log_.length() || is_overtaken_by_saves(offer, entries[0]);
+  const std::uint64_t index = is_current ? log_.length() : offer.index;
+  if (is_current) take_offer(entries[0], now);
   log_.refresh();
-  return reply::Receipt{.is_refused = log_.length() <= offer.index};
+  return reply::Receipt{.is_refused = log_.length() <= index};
+}
+
+/// A job may commit more often than a new process can read and offer, and an ordinary commit has no
+/// bearing on whether it may come in.
+bool Desk::is_overtaken_by_saves(const request::Offer& offer, const Entry& entry) const {
+  if (entry.kind != Entry::Kind::replace || offer.index > log_.length()) return false;
+  for (std::uint64_t index = offer.index; index < log_.length();) {
+    const std::vector<Entry> later = log_.storage().read(index);
+    if (later.empty() || !std::ranges::all_of(later, is_ordinary_commit)) return false;
+    for (const Entry& each : later) index += each.indices();
+  }
+  return true;
 }
 
 void Desk::take_offer(const Entry& entry, Clock::time_point now) {

@@ -110,11 +110,11 @@ Follower::Answer Follower::take(const Reply& answer) {
 }
 
 Roster Follower::places_to_act_on(Clock::time_point now) {
-  constexpr std::chrono::seconds longest_hiccup{5};
+  constexpr std::chrono::milliseconds time_to_back{500};
   const wire::Member& own = job_.roster()[self_.rank];
   ousted_since_ = own.supersedes(self_) ? std::optional(ousted_since_.value_or(now)) : std::nullopt;
   if (is_backed()) return job_.places();
-  return now - ousted_since_.value_or(now) > longest_hiccup ? Roster{own} : Roster{};
+  return now - ousted_since_.value_or(now) > time_to_back ? Roster{own} : Roster{};
 }
 
 bool Follower::has_a_new_view() const {

@@ -44,7 +44,7 @@ class Follower {
   /// a later keeper that lacks them.
   [[nodiscard]] bool is_backed() const { return backed_ == job_.changes(); }
   /// The job's places, if they are backed. Otherwise at most this process's own, if it has lost
-  /// that for longer than a hiccup: it has no vote, and would only keep the others from a majority.
+  /// that and no backing comes: it has no vote, and would only keep the others from a majority.
   Roster places_to_act_on(Clock::time_point now);
   /// From the last answer that was taken.
   [[nodiscard]] const wire::KeepersWord& word() const { return word_; }

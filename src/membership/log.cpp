@@ -14,6 +14,7 @@ bool Log::refresh() {
   const std::uint64_t before = length();
   for (std::vector<Entry> entries; !(entries = storage_->read(length())).empty();) {
     for (const Entry& entry : entries) apply(entry);
+    if (storage_->has_given_all()) break;
   }
   return length() > before;
 }

@@ -50,8 +50,9 @@ namespace reply {
 struct Entries {
   std::string entries{};
   std::uint64_t following = 0;
+  bool are_all = false;  ///< The log had no more just then.
 
-  static auto fields(auto& m) { return std::tie(m.entries, m.following); }
+  static auto fields(auto& m) { return std::tie(m.entries, m.following, m.are_all); }
 };
 
 struct Receipt {

@@ -155,8 +155,12 @@ class RemoteStorage final : public Storage {
       : line_(options, secret), find_relays_(std::move(find_relays)) {}
 
   std::vector<Entry> read(std::uint64_t from) override {
-    return decode(ask(request::Read{from}).entries, "the keeper's answer");
+    const reply::Entries answer = ask(request::Read{from});
+    has_given_all_ = answer.are_all;
+    return decode(answer.entries, "the keeper's answer");
   }
+
+  [[nodiscard]] bool has_given_all() const override { return has_given_all_; }
 
   void offer(std::uint64_t index, const Entry& entry) override {
     // A refusal makes the keeper call the ranks that it does not hear.
@@ -186,6 +190,7 @@ class RemoteStorage final : public Storage {
 
   KeeperLine line_;
   std::function<Relays()> find_relays_;
+  bool has_given_all_ = false;
 };
 
 /// A job folder, for writers other than its keeper. The folder may be an old copy, and only a

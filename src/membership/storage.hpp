@@ -23,6 +23,9 @@ class Storage {
 
   /// Some or all of the entries from that index on. Empty only if there are none.
   virtual std::vector<Entry> read(std::uint64_t from) = 0;
+  /// Whether the last `read` is known to have given them all. The log may grow faster than a far
+  /// reader can ask, so that no answer is ever empty.
+  [[nodiscard]] virtual bool has_given_all() const { return false; }
   /// Stores `entry`, unless the index is taken. Only `read` shows whether it was.
   virtual void offer(std::uint64_t index, const Entry& entry) = 0;
   /// From now on, these stand for all that volume's entries, which `pack_commits` has made them of.

@@ -119,19 +119,35 @@ TEST_P(OneProgram, EachStageHasItsOwn) {
 INSTANTIATE_TEST_SUITE_P(Meetings, OneProgram,
                          testing::Values(Meeting::folder, Meeting::hosts_file, Meeting::host_list));
 
-TEST(Exchange, SaysItselfWhichProgramsBelong) {
-  std::array<std::promise<std::string>, 2> given;
-  const std::array taken{given[0].get_future().share(), given[1].get_future().share()};
-  std::vector<Joining> joinings;
-  for (const Rank rank : {0, 1}) {
-    Options options{.rank = rank, .size = 2, .interface = "lo", .program = std::to_string(rank)};
-    options.exchange = [&given, taken, rank](const std::string& mine) {
-      given[rank].set_value(mine);
-      return std::vector{taken[0].get(), taken[1].get()};
-    };
-    joinings.push_back(start_joining(options));
+class OneProgramByAnExchange : public testing::Test {
+ protected:
+  std::vector<Joining> start(const std::array<std::string, 2>& programs) {
+    std::vector<Joining> joinings;
+    for (const Rank rank : {0, 1}) {
+      Options options{.rank = rank, .size = 2, .interface = "lo", .program = programs[rank]};
+      options.exchange = [this, rank](const std::string& mine) {
+        given_[rank].set_value(mine);
+        return std::vector{taken_[0].get(), taken_[1].get()};
+      };
+      joinings.push_back(start_joining(options));
+    }
+    return joinings;
   }
+
+ private:
+  std::array<std::promise<std::string>, 2> given_;
+  std::array<std::shared_future<std::string>, 2> taken_{given_[0].get_future(),
+                                                        given_[1].get_future()};
+};
+
+TEST_F(OneProgramByAnExchange, FormsAJob) {
+  std::vector<Joining> joinings = start({"coupled", "coupled"});
   expect_one_job(joinings);
+}
+
+TEST_F(OneProgramByAnExchange, RefusesAnother) {
+  for (Joining& joining : start({"", "mesher"}))
+    EXPECT_THAT([&] { joining.get(); }, FailsSaying("bootstrap_tests", "=mesher"));
 }
 
 }  // namespace

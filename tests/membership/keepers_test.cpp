@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "landfall/view.hpp"
 #include "tests/support/temporary_folder.hpp"
 #include "wire/codec.hpp"
 
@@ -384,6 +385,24 @@ TEST_F(Keepers, RetireAReplacementWhoseLogTheyCannotTake) {
   members[2] = {{process(2, 1), other}};
   EXPECT_EQ(next_view(first, all), 2U);
   EXPECT_FALSE(first.log().find(process(0).run)->is_held(2));
+}
+
+TEST_F(Keepers, LetAReplacementPassOrdinaryCommitsAndNothingElse) {
+  Desk& first = start_job(3);
+  const auto is_refused = [&](std::uint64_t index, const Entry& entry) {
+    const std::uint64_t length = first.log().length();
+    first.answer(request::Offer{first.identity(), index, encode(entry)}, now);
+    return first.log().length() == length;
+  };
+  ASSERT_EQ(commit(first, all, 1), true);
+  EXPECT_TRUE(is_refused(1, {Kind::replace, {process(2, 1)}}));
+  EXPECT_TRUE(is_refused(2, {Kind::retire, {process(2)}}));
+  ASSERT_EQ(commit(first, all, final_commit), true);
+  EXPECT_TRUE(is_refused(2, {Kind::replace, {process(2, 1)}}));
+  ASSERT_EQ(next_view(first, all), 2U);
+  ASSERT_EQ(commit(first, all, 2), true);
+  EXPECT_FALSE(is_refused(5, {Kind::replace, {process(2, 1)}}));
+  EXPECT_TRUE(is_refused(5, {Kind::replace, {process(2, 1)}}));
 }
 
 TEST_F(Keepers, LetARankFindItsCommitManyViewsLater) {
