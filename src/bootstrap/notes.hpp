@@ -26,6 +26,7 @@ enum class Note : std::uint8_t {
   succeeded = 8,        ///< It is exiting with 0. That hides `lost_a_peer`, and `aborted` hides it.
   keeps_a_folder = 16,  ///< A new run could resume from its checkpoints.
   heeds_notices = 32,   ///< It uses checkpoints, or has asked for a notice. So it can be drained.
+  has_held_sigterm = 64,  ///< The program has not had it. See bootstrap/held_signal.hpp.
 };
 
 struct Notes {

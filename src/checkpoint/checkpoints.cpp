@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <mutex>
 
+#include "bootstrap/held_signal.hpp"
 #include "bootstrap/notes.hpp"
 #include "checkpoint/own_node.hpp"
 #include "checkpoint/protocol.hpp"
@@ -118,7 +119,7 @@ Checkpoints::Checkpoints(const Channel& node, const CheckpointOptions& options)
   }
   if (options.folder.empty() || options.folder_every.count() > 0) hand_over_at_exit();
   if (!options.folder.empty()) bootstrap::leave_note(bootstrap::Note::keeps_a_folder);
-  bootstrap::leave_note(bootstrap::Note::heeds_notices);
+  bootstrap::heed_notices();
 }
 
 Checkpoints::Checkpoints(Checkpoints&& other) noexcept = default;

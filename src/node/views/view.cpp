@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "bootstrap/notes.hpp"
+#include "bootstrap/held_signal.hpp"
 #include "landfall/node.hpp"
 #include "node/core.hpp"
 #include "node/exit_turn.hpp"
@@ -121,13 +121,13 @@ void View::commit(Commit commit, const Notice& notice, Callback callback) const 
 }
 
 Notice View::notice() const {
-  bootstrap::leave_note(bootstrap::Note::heeds_notices);
+  bootstrap::heed_notices();
   return state_->core->views.notices.of(state_->number);
 }
 
 void View::on_notice(Callback callback) const {
   if (!callback) return;
-  bootstrap::leave_note(bootstrap::Note::heeds_notices);
+  bootstrap::heed_notices();
   const auto listener = std::make_shared<detail::Notices::Listener>(channel(), std::move(callback));
   state_->core->views.notices.add(state_->number, listener);
   on_end(AtOnce([listener](Completion end) { listener->tell(std::move(end.error)); }));

@@ -12,6 +12,7 @@ agents = [agent_of(host) for host in range(4)]
 for pid in agents:
     os.kill(pid, signal.SIGTERM)
 expect(lambda: "saves and then fails" in text(), "the plan to end")
+time.sleep(1.5)  # An earlier one would count as the first.
 for pid in agents:
     os.kill(pid, signal.SIGTERM)
 expect(lambda: job.poll() is not None, "the job's end")

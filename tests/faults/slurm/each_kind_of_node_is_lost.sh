@@ -2,7 +2,7 @@
 # Heavy: it takes three minutes.
 # Busy: four ranks compute.
 # The seismic job under the Slurm recipe, on four nodes and two spares, loses an idle spare's node, then a rank's, and then another's
-# with no spare left. Then it loses the batch script's node, and all ranks must end. A second job must resume from the folder,
+# with no spare left. Then it loses the batch script's node, and the job must end. A second job must resume from the folder,
 # and give the right digest.
 # shellcheck disable=SC2034  # The harness reads it.
 limit=900
@@ -35,7 +35,6 @@ lose n2 && saves_with 4 2
 lose n3 && saves_with 3 3
 lose n1
 while pgrep -f '^landfall (agent|replay)' >/dev/null; do sleep 0.2; done
-scancel 1  # With --no-kill, Slurm may keep the other nodes for the job.
 wait $!
 touch first.ended
 submit --nodes=2 --output=second.log

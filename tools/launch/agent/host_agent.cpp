@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 constexpr auto tick = 250ms;
 constexpr auto time_to_copy_the_status = 5s;
 /// Slurm signals a task's processes in any order, so a rank may have failed because the job is
-/// being ended. A restart waits so long.
+/// being ended. A restart waits so long, and so does the batch script's own SIGTERM.
 constexpr auto time_for_slurms_signal = 500ms;
 
 }  // namespace
@@ -107,9 +107,11 @@ void Agent::obey(const Message& order) {
     // In a lasting job, a supervisor that has been replaced can still give a welcome.
     if (order.kind == Kind::start && !std::exchange(has_had_a_rank_, true) && succession_)
       mark_ = succeed_earlier_agent(setup_);
-    if (order.kind == Kind::start && order.process > 1 && setup_.is_task)
+    const bool is_restart = order.kind == Kind::start && order.process > 1;
+    const bool is_sigterm = order.kind == Kind::signal && order.number == SIGTERM;
+    if (setup_.is_task && (is_restart || is_sigterm) && !is_leaving_)
       take_signals(time_for_slurms_signal);
-    ranks_.obey(order);
+    is_sigterm ? pass_on(SIGTERM) : ranks_.obey(order);
   }
 }
 

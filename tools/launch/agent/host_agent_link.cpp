@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "bootstrap/environment.hpp"
+#include "launch/agent/agent.hpp"
 #include "launch/agent/host_agent.hpp"
 #include "launch/base/calendar.hpp"
 #include "launch/link/machine.hpp"
@@ -137,8 +138,9 @@ Clock::duration Agent::patience() const {
 }
 
 void Agent::give_up(const char* reason) const {
-  throw std::runtime_error(fmt::format("the job's supervisor {}, so this agent ends{} ({})", reason,
-                                       ranks_.is_empty() ? "" : " its ranks", problem_));
+  throw LostSupervisor(fmt::format("the job's supervisor {}, so this agent ends{} ({})", reason,
+                                   ranks_.is_empty() ? "" : " its ranks", problem_),
+                       /*has_refused=*/silence_ <= patience());
 }
 
 }  // namespace landfall::launch

@@ -26,6 +26,7 @@ void Agent::handle_signal(int number) {
   if (number == SIGTERM) doomed_boot_ = own_boot();
   if (number == SIGTERM && !is_leaving_ && !notice_ends_at_ && ranks_.may_be_drained()) {
     notice_ends_at_ = Clock::now() + time_to_drain_itself;
+    ranks_.hold_sigterm();
     send_farewell(Kind::notice);
     if (witness_.has_got(number)) ranks_.note_signal(number);
   } else if (ends_a_job(number)) {
@@ -37,7 +38,9 @@ void Agent::handle_signal(int number) {
 
 void Agent::pass_on(int number) {
   const bool may_have_it = !ranks_.is_empty() && (setup_.is_task || number == SIGTERM);
-  may_have_it&& witness_.has_got(number) ? ranks_.note_signal(number) : ranks_.signal(number);
+  const bool have_it = may_have_it && witness_.has_got(number);
+  if (have_it) ranks_.note_signal(number);
+  if (!have_it || number == SIGTERM) ranks_.signal(number);
 }
 
 void Agent::leave(int number) {

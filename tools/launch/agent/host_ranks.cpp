@@ -10,13 +10,13 @@
 #include "bootstrap/directory/berths.hpp"
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/environment.hpp"
+#include "bootstrap/held_signal.hpp"
 #include "bootstrap/notes.hpp"
 #include "bootstrap/work_file.hpp"
 #include "launch/base/finish_gate.hpp"
 #include "launch/base/printing.hpp"
 #include "launch/base/ranks.hpp"
 #include "launch/output/lines.hpp"
-#include "launch/process/signal_queue.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -102,6 +102,8 @@ Environment HostRanks::variables_of(Rank rank, const Child& child) const {
   variables["LANDFALL_SECRET_FILE"] = folder / "secret";
   variables["LANDFALL_HOSTS"] = folder / "hosts";
   if (setup_.is_lasting()) variables["LANDFALL_KEEPER"] = folder / "keeper";
+  if (variables.contains("LANDFALL_RECOVERS"))
+    variables[bootstrap::notice_variable] = notice_file();
   variables[bootstrap::WorkFile::variable] = file_of(rank, "work");
   variables["LANDFALL_SLOW_AFTER"] = fmt::format("{}ms", setup_.slow_after_ms);
   variables[bootstrap::berths_variable] = folder / "berths";
@@ -227,7 +229,7 @@ void HostRanks::report_end(Rank rank, const Exit& exit) {
   for (const std::uint32_t stream : {0, 1}) send_output({Kind::output, rank, child.number, stream});
   Ending ending = Ending::of_child(rank, child.process ? child.process->pid() : 0, exit,
                                    child.notes.read(file_of(rank, "notes")));
-  ending.note_signal(child.told_to_end);
+  if (child.told_to_end != SIGTERM || !is_owed_sigterm(rank)) ending.note_signal(child.told_to_end);
   const Message end{Kind::ended, rank, child.number, 0, 0, wire::pack(ending)};
   link_.send(end);
   if (setup_.is_lasting()) last_ends_[rank] = end;
@@ -238,13 +240,17 @@ void HostRanks::look_after() {
   for (auto next = children_.begin(); next != children_.end();) {
     auto& [rank, child] = *next++;
     Process& process = child.process.value();
-    if (const std::optional<Exit> exit = process.wait_for({})) {
+    // A script dies of a SIGTERM for all processes, but its program can still be drained.
+    const bool lives_on = holds_sigterm_since_ &&
+                          process.is_outlived_by(child.notes.read(file_of(rank, "notes")).process);
+    if (const std::optional<Exit> exit = lives_on ? std::nullopt : process.wait_for({})) {
       report_end(Rank{rank}, *exit);
       continue;
     }
     send_output(rank, child, /*takes_all=*/false);
     if (!child.stop_watch.is_due()) continue;
     child.stop_watch.look(process.pid(), child.notes.read(file_of(rank, "notes")));
+    if (child.sigterm_at && !holds_sigterm_since_ && is_owed_sigterm(rank)) send_sigterm(child);
     const auto stop = child.stop_watch.verdict();
     const std::uint64_t word = stop ? stop->count() + 1 : 0;
     if (std::exchange(child.told_stop, word) != word)
@@ -300,17 +306,6 @@ void HostRanks::find_out_if_drainable() {
 bool HostRanks::may_be_drained() {
   find_out_if_drainable();
   return is_job_drainable_ && !is_empty();
-}
-
-void HostRanks::signal(int signal_number) {
-  note_signal(signal_number);
-  for (const auto& [rank, child] : children_) child.process.value().signal(signal_number);
-}
-
-void HostRanks::note_signal(int signal_number) {
-  for (auto& [rank, child] : children_) {
-    if (child.told_to_end == 0 && ends_a_job(signal_number)) child.told_to_end = signal_number;
-  }
 }
 
 void HostRanks::end_all() {

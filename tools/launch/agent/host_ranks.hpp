@@ -27,9 +27,12 @@ class HostRanks {
   void look_after();
   /// Tells a new supervisor all that the last may have taken with it.
   void retell();
+  /// No process gets one SIGTERM twice, and a task gets only one at all.
   void signal(int signal_number);
   /// For one that has reached them by another way.
   void note_signal(int signal_number);
+  /// The agent has a notice. Until it sends SIGTERM, ranks may leave that signal to it.
+  void hold_sigterm();
   [[nodiscard]] int registry() const { return guardian_.registry(); }
   /// Kills them all, and reports that.
   void end_all();
@@ -56,7 +59,9 @@ class HostRanks {
     std::array<Stream, 2> streams{};
     std::optional<Process> process{};
     NotesFile notes{};
-    int told_to_end = 0;  ///< See `Ending`.
+    int told_to_end = 0;                            ///< See `Ending`.
+    std::optional<Clock::time_point> sigterm_at{};  ///< By any way.
+    bool was_sent_sigterm = false;
     StopWatch stop_watch{};
     std::uint64_t told_stop = 0;
     wire::Work told_work{};
@@ -78,6 +83,10 @@ class HostRanks {
   [[nodiscard]] Environment variables_of(Rank rank, const Child& child) const;
   /// With `takes_all`, it ignores the room, and so sends all that is in the pipes.
   void send_output(Rank rank, Child& child, bool takes_all);
+  /// Whether it has left a SIGTERM to the agent, and has not had it back.
+  bool is_owed_sigterm(Rank rank);
+  static void send_sigterm(Child& child);
+  [[nodiscard]] std::filesystem::path notice_file() const { return guardian_.scratch() / "notice"; }
   void kill(Rank rank);
   void report_end(Rank rank, const Exit& exit);
   void report_work();
@@ -99,6 +108,7 @@ class HostRanks {
   Clock::time_point next_work_report_{};
   std::size_t cores_ = os::allowed_cores().size();
   int refusal_ = 0;
+  std::optional<Clock::time_point> holds_sigterm_since_;
   std::map<Rank, Child> children_;
   // Only in a lasting job.
   std::map<Rank, Message> last_ends_;

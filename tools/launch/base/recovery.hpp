@@ -41,20 +41,51 @@ struct Recovery {
   }
 };
 
+/// How far a job has got. Saving what it has restored, or has saved before, takes it no further.
+class Progress {
+ public:
+  /// A checkpoint, or a commit of the program's own, whose number is then both of the last two.
+  struct Save {
+    std::uint64_t view = 0;  ///< It differs for each view of the launch.
+    std::uint64_t sequence = 0;
+    std::uint64_t step = 0;
+  };
+
+  /// `stages` leaves out resumes.
+  void note(std::size_t stages, const std::optional<Save>& save) {
+    if (std::exchange(stages_, stages) != stages) {
+      ++count_;
+      last_.reset();
+    }
+    if (!save) return;
+    // A step is any number. If one view shows that they do not rise, each later save there counts.
+    const bool has_other_steps = last_ && save->view == last_->view &&
+                                 save->sequence > last_->sequence && save->step <= last_->step;
+    const bool is_highest = !last_ || save->step > highest_step_;
+    if (is_highest) highest_step_ = save->step;
+    if (is_highest || has_other_steps) ++count_;
+    last_ = save;
+  }
+
+  /// Empty in a stage that has made no commit, and so cannot tell.
+  [[nodiscard]] std::optional<std::uint64_t> mark() const {
+    return last_ ? std::optional(count_) : std::nullopt;
+  }
+
+  static auto fields(auto& m) { return std::tie(m.stages_, m.count_, m.highest_step_, m.last_); }
+
+ private:
+  std::size_t stages_ = 0;
+  std::uint64_t count_ = 0;
+  std::uint64_t highest_step_ = 0;
+  std::optional<Save> last_;
+};
+
 /// Limits the rate of restarts. Each is given back an hour later, but in a job that commits only
 /// once that has got further. So a crash that comes at the same point each time ends the job.
 class RestartBudget {
  public:
   static constexpr std::chrono::hours period{1};
-
-  /// The newest stage, and its last commit if it has one.
-  struct Progress {
-    std::size_t stages = 0;
-    std::optional<std::uint64_t> commit{};
-
-    bool operator==(const Progress&) const = default;
-    static auto fields(auto& m) { return std::tie(m.stages, m.commit); }
-  };
 
   explicit RestartBudget(unsigned most) : most_(most) {}
 
@@ -67,33 +98,32 @@ class RestartBudget {
   void give_back_those_of_the_view() {
     for (; spent_in_view_ > 0 && !spent_.empty(); --spent_in_view_) spent_.pop_back();
   }
-  void refresh(Clock::time_point now, const Progress& progress, std::uint64_t view = 0) {
-    if (std::exchange(view_, view) != view || progress.stages != progress_.stages)
-      spent_in_view_ = 0;
+  /// `progress` is a `Progress::mark`. `view` differs for each view of the launch.
+  void refresh(Clock::time_point now, std::optional<std::uint64_t> progress,
+               std::uint64_t view = 0) {
+    if (std::exchange(view_, view) != view) spent_in_view_ = 0;
     now_ = now;
     progress_ = progress;
     const auto is_kept = [&](const Spent& each) {
-      return now - each.at < period || (progress.commit && progress == each.progress);
+      return now - each.at < period || (progress && progress == each.progress);
     };
     spent_.erase(spent_.begin(), std::ranges::find_if(spent_, is_kept));
   }
 
   /// What a supervisor hands on.
-  static auto fields(auto& m) {
-    return std::tie(m.progress_.stages, m.view_, m.spent_in_view_, m.spent_);
-  }
+  static auto fields(auto& m) { return std::tie(m.view_, m.spent_in_view_, m.spent_); }
 
  private:
   struct Spent {
     Clock::time_point at{};
-    Progress progress{};
+    std::optional<std::uint64_t> progress{};
 
     static auto fields(auto& m) { return std::tie(m.at, m.progress); }
   };
 
   unsigned most_;
   Clock::time_point now_{};
-  Progress progress_;
+  std::optional<std::uint64_t> progress_;
   std::uint64_t view_ = 0;
   unsigned spent_in_view_ = 0;
   std::vector<Spent> spent_;

@@ -137,11 +137,11 @@ int LocalJob::supervise() {
 
 int LocalJob::run(const Command& command, const Recovery& recovery) {
   start_keeper(this_program(), recovery);
-  return launch::supervise(state_->ranks,
-                           {.start = [&](Rank rank) { start(rank, command); },
-                            .recovery = recovery,
-                            .must_be_joined = must_be_joined(size(), state_->spec.environment),
-                            .log = &*state_->log});
+  return launch::supervise(
+      state_->ranks, {.start = [&](Rank rank) { start(rank, command); },
+                      .recovery = recovery,
+                      .must_be_joined = must_be_joined(size(), state_->spec.environment, command),
+                      .log = &*state_->log});
 }
 
 std::string LocalJob::output(Rank rank) const {

@@ -163,7 +163,8 @@ struct Layout {
   }
 
   int found(const RemoteJobSpec& spec, unsigned fan_out) {
-    const bool needs_a_join = must_be_joined(static_cast<Rank>(berths.size()), spec.environment);
+    const bool needs_a_join =
+        must_be_joined(static_cast<Rank>(berths.size()), spec.environment, spec.command);
     return found_lasting_job(std::move(setup), {recovery, berths, spares, fan_out, needs_a_join});
   }
 
@@ -200,7 +201,7 @@ int supervise_agents(const RemoteJobSpec& spec, Layout layout, unsigned fan_out)
       ranks,
       {.start = [&](Rank rank) { ranks.restart(rank); },
        .recovery = recovery,
-       .must_be_joined = must_be_joined(ranks.size(), spec.environment),
+       .must_be_joined = must_be_joined(ranks.size(), spec.environment, spec.command),
        .log = &log,
        .on_roster = [&](const membership::Roster& now) { folder.follow(now, ranks.slots()); },
        .pool = pool.get(),
@@ -267,8 +268,9 @@ Environment options_for_ranks(Environment environment) {
   std::erase_if(environment, [](const auto& each) { return !each.first.starts_with("LANDFALL_"); });
   environment.erase("LANDFALL_RACK");  // It tells of this host alone.
   // The agent sets most of these. An inherited one would lead into another job.
-  for (const char* ours : {"PID", "NOTES", "BERTH", "BERTHS", "RANK", "SIZE", "JOB_DIR", "HOSTS",
-                           "HOST_LIST", "SECRET_FILE", "RANKS_MEET_AT", "FOUNDERS", "SUCCESSOR"}) {
+  for (const char* ours :
+       {"PID", "NOTES", "BERTH", "BERTHS", "RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST",
+        "SECRET_FILE", "RANKS_MEET_AT", "FOUNDERS", "SUCCESSOR", "NOTICE_FILE"}) {
     const auto found = environment.find(std::string("LANDFALL_") + ours);
     if (found != environment.end()) found->second.clear();
   }

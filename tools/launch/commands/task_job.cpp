@@ -5,6 +5,7 @@
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/environment.hpp"
 #include "launch/agent/agent.hpp"
+#include "launch/commands/orphaned_job.hpp"
 #include "launch/pool/remote_ranks.hpp"
 #include "launch/process/guardian.hpp"
 #include "launch/process/job_id.hpp"
@@ -107,12 +108,15 @@ int supervise_tasks(const TaskJobSpec& spec) {
   // Slurm's warnings must not end the wait for the step, after the supervisor has stopped catching
   // them. No child inherits this.
   for (const int number : slurms_warnings()) std::signal(number, SIG_IGN);
-  ranks.agents().begin({}, ProcessSpec{.command = spec.step,
-                                       .environment = {{folder_variable, folder}},
-                                       .input = STDIN_FILENO,
-                                       .registry = guardian.registry()});
+  ranks.agents().begin(
+      {}, ProcessSpec{.command = spec.step,
+                      .environment = {{folder_variable, folder},
+                                      {supervisors_node_variable, variable("SLURMD_NODENAME")}},
+                      .input = STDIN_FILENO,
+                      .registry = guardian.registry()});
   return ranks.conclude(supervise(ranks, {.start = [&](Rank rank) { ranks.restart(rank); },
                                           .recovery = recovery,
+                                          .must_be_joined = must_be_joined(size, {}, spec.step),
                                           .log = &log,
                                           .is_under_slurm = true}));
 }
@@ -139,7 +143,12 @@ int run_as_task(const Command& command) {
   }
   setup.command = command;
   setup.place = count_in("SLURM_PROCID", 0);
-  return serve_as_agent(std::move(setup));
+  try {
+    return serve_as_agent(std::move(setup));
+  } catch (const LostSupervisor& loss) {
+    end_orphaned_job(loss.has_refused);
+    throw;
+  }
 }
 
 }  // namespace landfall::launch

@@ -208,6 +208,12 @@ os::Descriptor Process::end_signal() const {
       static_cast<int>(checked(::syscall(SYS_pidfd_open, pid_, 0), "watch a process")));
 }
 
+bool Process::is_outlived_by(pid_t other) const {
+  if (exit_ || other <= 0 || other == pid_ || ::getsid(other) != session_) return false;
+  const siginfo_t info = peek(pid_, WEXITED | WNOHANG);
+  return info.si_code == CLD_KILLED && info.si_status == SIGTERM && is_running(other);
+}
+
 Exit Process::wait() { return collect(0).value_or(Exit{.code = EXIT_FAILURE}); }
 
 std::optional<Exit> Process::wait_until_stopped() { return collect(WSTOPPED); }

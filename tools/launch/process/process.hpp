@@ -47,6 +47,8 @@ class Process {
   [[nodiscard]] pid_t pid() const { return pid_; }
   void signal(int signal_number) const;
   [[nodiscard]] bool stopped() const;
+  /// Whether SIGTERM has killed the child, and that other process of its session still runs.
+  [[nodiscard]] bool is_outlived_by(pid_t other) const;
 
   Exit wait();
   std::optional<Exit> wait_for(std::chrono::milliseconds timeout);

@@ -97,6 +97,11 @@ std::set<pid_t> groups_in(const std::set<pid_t>& sessions) {
   return groups;
 }
 
+bool is_running(pid_t process) {
+  std::error_code has_none;
+  return is_proc_ours() && !fs::read_symlink(folder_of(process) / "exe", has_none).empty();
+}
+
 void StopWatch::look(pid_t child, const bootstrap::Notes& noted) {
   next_look_ = Clock::now() + period;
   const std::string stop = is_proc_ours() ? stop_below(child, noted.process) : "";

@@ -16,6 +16,9 @@ namespace landfall::launch {
 /// The process groups in these POSIX sessions.
 std::set<pid_t> groups_in(const std::set<pid_t>& sessions);
 
+/// False for one that has ended, even if nobody has reaped it.
+bool is_running(pid_t process);
+
 /// Tells a rank's parent whether a signal keeps it stopped.
 ///
 /// That is so if the signal has stopped the parent's child, or a descendant that has or had a node.

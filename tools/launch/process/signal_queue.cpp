@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <span>
 
 #include "launch/process/system.hpp"
 
@@ -82,7 +83,15 @@ std::vector<int> SignalQueue::take(std::optional<Clock::time_point> deadline) {
 
   std::array<unsigned char, 4096> numbers{};
   const ssize_t count = ::read(read_end_, numbers.data(), numbers.size());
-  return {numbers.begin(), numbers.begin() + std::max<ssize_t>(count, 0)};
+  std::vector<int> taken;
+  for (const int number : std::span(numbers).first(std::max<ssize_t>(count, 0))) {
+    if (number == SIGTERM) {
+      if (sigterm_at_ && Clock::now() < *sigterm_at_ + time_of_one_sigterm) continue;
+      sigterm_at_ = Clock::now();
+    }
+    taken.push_back(number);
+  }
+  return taken;
 }
 
 }  // namespace landfall::launch

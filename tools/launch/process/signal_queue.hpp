@@ -10,6 +10,9 @@
 
 namespace landfall::launch {
 
+/// One SIGTERM may come by several ways, as through `timeout`. Those within this time are the same.
+inline constexpr std::chrono::seconds time_of_one_sigterm{1};
+
 inline bool ends_a_job(int number) {
   return number == SIGHUP || number == SIGINT || number == SIGQUIT || number == SIGTERM;
 }
@@ -27,13 +30,15 @@ class SignalQueue {
   SignalQueue& operator=(const SignalQueue&) = delete;
   ~SignalQueue();
 
-  /// The signals that have come, waiting for one until about `deadline` at the latest.
+  /// The signals that have come, waiting for one until about `deadline` at the latest. It leaves
+  /// out a SIGTERM that is the same as the last.
   std::vector<int> take(std::optional<Clock::time_point> deadline);
   /// It is readable while one waits.
   [[nodiscard]] int signal() const { return read_end_; }
 
  private:
   int read_end_;
+  std::optional<Clock::time_point> sigterm_at_;
   std::map<int, struct sigaction> previous_;
 };
 

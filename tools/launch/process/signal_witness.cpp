@@ -57,16 +57,17 @@ SignalWitness::SignalWitness() {
     testify(ends.childs.get());
   }
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  checked(pid_, "start another process (see ulimit -u)");
-  socket_ = std::move(ends.ours);
+  if (pid_ > 0) socket_ = std::move(ends.ours);
 }
 
 SignalWitness::~SignalWitness() {
+  if (!socket_) return;
   ::kill(pid_, SIGKILL);
   ::waitpid(pid_, nullptr, 0);
 }
 
 bool SignalWitness::has_got(int signal_number) const {
+  if (!socket_) return false;
   int got = 0;
   // An answer that came too late is no answer to this question.
   while (::recv(socket_.get(), &got, sizeof got, MSG_DONTWAIT) > 0) continue;

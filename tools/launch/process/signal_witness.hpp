@@ -11,6 +11,7 @@ namespace landfall::launch {
 /// idle child, in a session of its own as a rank is.
 class SignalWitness {
  public:
+  /// If there is no room for the child, it never has got a signal.
   SignalWitness();
   SignalWitness(const SignalWitness&) = delete;
   SignalWitness& operator=(const SignalWitness&) = delete;

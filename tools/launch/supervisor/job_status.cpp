@@ -250,7 +250,7 @@ JobStatus status_of(std::span<const Ending> endings, const History& log, const D
   const bool has_no_job = log.jobs().empty() && std::ranges::none_of(endings, has_joined);
   if (has_no_job && demands.must_be_joined) {
     return {EXIT_FAILURE,
-            "no rank has joined the job that --stage names. If a wrapper or container clears the "
+            "no rank has joined the job. If a wrapper or container clears the "
             "environment, have it pass on the LANDFALL_ variables. If the program is of another "
             "release than this command, rebuild it"};
   }

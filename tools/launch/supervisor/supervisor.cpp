@@ -1,6 +1,7 @@
 #include "launch/supervisor/supervisor.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <utility>
@@ -20,6 +21,13 @@ constexpr auto time_for_output = 1s;
 
 }  // namespace
 
+bool must_be_joined(Rank size, const Environment& given, const Command& command) {
+  const std::string line = fmt::to_string(fmt::join(command, " "));
+  const auto has = [&](const char* words) { return line.find(words) != std::string::npos; };
+  const bool is_a_tool = has("landfall replay ") || has("landfall bench ");
+  return size > 1 && (given.contains("LANDFALL_STAGE") || (is_a_tool && !has("LANDFALL_SIZE=")));
+}
+
 Supervisor::Supervisor(Ranks& ranks, const Supervision& supervision)
     : signals_(signals_of_a_job(supervision.is_under_slurm)),
       is_under_slurm_(supervision.is_under_slurm),
@@ -35,6 +43,7 @@ Supervisor::Supervisor(Ranks& ranks, const Supervision& supervision)
       restarts_(recovery_.restarts) {
   if (log_ != nullptr) log_->while_waiting(std::bind_front(&Supervisor::wait_for_log, this));
   if (save_) recall(supervision.kept);
+  if (!ranks_.are_remote()) witness_.emplace();
 }
 
 Supervisor::~Supervisor() {
@@ -73,6 +82,7 @@ void Supervisor::each_page(auto visit) {
   visit("has started", has_started_all_);
   visit("phase", phase_);
   visit("restarts", restarts_);
+  visit("progress", progress_);
   visit("resumed", resumes_);
   visit("interrupted by", interrupted_by_);
   visit("failures", failures_);
@@ -188,9 +198,10 @@ void Supervisor::handle_signal(int number) {
 
 void Supervisor::interrupt(int number) {
   if (phase_ == Phase::killing) kill_ranks();
-  pass_on_and_wake(number);
+  const bool have_it = number == SIGTERM && witness_ && witness_->has_got(number);
+  pass_on_and_wake(have_it ? SIGCONT : number);
   const bool is_repeated = std::exchange(interrupted_by_, number) != 0;
-  if (!is_under_slurm_ && (is_repeated || phase_ == Phase::running)) escalate();
+  if (!is_under_slurm_ && (phase_ == Phase::running || (is_repeated && !live_.empty()))) escalate();
 }
 
 void Supervisor::pause_job() {

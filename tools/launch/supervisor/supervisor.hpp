@@ -11,6 +11,7 @@
 #include "launch/base/ranks.hpp"
 #include "launch/base/recovery.hpp"
 #include "launch/process/signal_queue.hpp"
+#include "launch/process/signal_witness.hpp"
 #include "launch/supervisor/job_status.hpp"
 #include "launch/supervisor/stopped_ranks.hpp"
 
@@ -41,10 +42,10 @@ struct Supervision {
   std::function<bool(Notebook)> save{};
 };
 
-/// Any command may be run as ranks, but one that is given a stage is meant to join.
-inline bool must_be_joined(Rank size, const Environment& given) {
-  return size > 1 && given.contains("LANDFALL_STAGE");
-}
+/// Any command may be run as ranks, but one that is given a stage is meant to join. So is a replay
+/// or a benchmark, which would start a job of its own if a wrapper hid the launcher from it,
+/// unless the command gives it a size.
+bool must_be_joined(Rank size, const Environment& given, const Command& command);
 
 /// One call of `supervise`.
 class Supervisor {
@@ -89,8 +90,7 @@ class Supervisor {
 
   // In supervisor_endings.cpp.
   bool wait_for_log(Clock::duration waited);
-  [[nodiscard]] RestartBudget::Progress progress() const;
-  [[nodiscard]] std::uint64_t view_number() const;
+  void refresh_restarts();
   bool waits_for_more_ends(const std::vector<Ending>& ended);
   void look_at_the_log(const std::vector<Ending>& ended);
   bool find_endings();
@@ -124,6 +124,7 @@ class Supervisor {
 
   Printer errors_{stderr};
   SignalQueue signals_;
+  std::optional<SignalWitness> witness_;  ///< If the ranks are this process's own children.
   bool is_under_slurm_;
   Ranks& ranks_;
   std::function<void(Rank)> start_;
@@ -137,6 +138,7 @@ class Supervisor {
   std::function<bool(Notebook)> save_;
   Recovery recovery_;
   Demands demands_;
+  Progress progress_;
   RestartBudget restarts_;
   /// The next supervisor's clock has another start.
   Clock::duration to_calendar_ =

@@ -5,6 +5,7 @@
 #include <thread>
 #include <utility>
 
+#include "checkpoint/inventory.hpp"
 #include "launch/pool/pool.hpp"
 #include "launch/supervisor/supervisor.hpp"
 #include "membership/electorate.hpp"
@@ -41,14 +42,20 @@ bool Supervisor::wait_for_log(Clock::duration waited) {
   return phase_ == Phase::running && (has_one_failed ? recovery_.is_on() : !have_all_ended);
 }
 
-RestartBudget::Progress Supervisor::progress() const {
-  const auto& stages = history().jobs();
-  if (stages.empty() || !stages.back().checkpoint()) return {stages.size()};
-  return {stages.size(), stages.back().checkpoint().value().number};
-}
-
-std::uint64_t Supervisor::view_number() const {
-  return history().jobs().empty() ? 0 : history().jobs().back().view().number;
+void Supervisor::refresh_restarts() {
+  const std::size_t stages = history().jobs().size();
+  const auto in_launch = [stages](std::uint64_t view) { return stages << 40U | view; };
+  const membership::Job* const job = newest_stage();
+  std::optional<Progress::Save> save;
+  if (job != nullptr && job->checkpoint()) {
+    const membership::Checkpoint& commit = job->checkpoint().value();
+    const std::optional<checkpoint::Label> label = checkpoint::label_in(commit.note);
+    save = {in_launch(commit.view), label ? label->sequence : commit.number,
+            label ? label->step : commit.number};
+  }
+  progress_.note(stages > 0 && is_resume(stages - 1, history()) ? 1 : stages, save);
+  restarts_.refresh(Clock::now() + to_calendar_, progress_.mark(),
+                    in_launch(job != nullptr ? job->view().number : 0));
 }
 
 /// Ranks that all die together are not seen so, and the first must leave a restart for the
@@ -69,7 +76,7 @@ bool Supervisor::waits_for_more_ends(const std::vector<Ending>& ended) {
 
 void Supervisor::look_at_the_log(const std::vector<Ending>& ended) {
   if (log_ != nullptr) log_->refresh();
-  restarts_.refresh(Clock::now() + to_calendar_, progress(), view_number());
+  refresh_restarts();
   if (phase_ < Phase::terminating) look_for_abort(ended);
 }
 
