@@ -12,6 +12,9 @@ exited with 0, but nobody compared them.
 script's earlier programs, a job of one writes them too, and a parent remembers them if a cleaner takes the file. The choices are in
 [the status](../the-status.md).
 
+At first, a later view without the rank made up for an earlier program's crash even in a job with no recovery option. The test then
+failed by chance, whenever the crash broke the other rank's last barrier.
+
 **Test.** `launcher/failure_behind_a_pipe_gives_0`, and rows of `JobStatus`.
 
 **Cost.** `_exit(0)` behind a wrapper fails, since it looks like a crash. Several of the launcher's own tests did that.

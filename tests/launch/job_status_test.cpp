@@ -37,6 +37,7 @@ class Story {
     if (verb == "exit") return exit(rank, words);
     if (verb == "min-ranks") return void(demands_.min_ranks = rank);
     if (verb == "signal") return void(demands_.signal = static_cast<int>(rank));
+    if (verb == "--restart") return void(demands_.has_recovery = true);
     if (verb == "--stage") return void(demands_.must_be_joined = true);
     const membership::Job& job = log_.jobs().back();
     wire::Member member = job.roster()[rank];
@@ -180,7 +181,8 @@ TEST(JobStatus, IsZeroOnlyIfEveryFailureWasMadeUpFor) {
       {1, "stage, stage, exit 1 0 first-crashed"},
       {0, "stage, stage, exit 1 0 first-gave-3"},
       {3, "stage, view, stage, exit 1 0 first-gave-3"},
-      {0, "stage, view, retire 1, view, done, exit 1 0 first-crashed"},
+      {1, "stage, view, retire 1, view, done, exit 1 0 first-crashed"},
+      {0, "--restart, stage, view, retire 1, view, done, exit 1 0 first-crashed"},
       {0, "stage, rejoin 1, exit 1 0 first-crashed"},
       // Whose status it is.
       {3, "join, exit 0 1 lost-a-peer, exit 1 3 joined"},

@@ -144,7 +144,8 @@ JobStatus check_signals(std::span<const Ending> endings, const History& log,
 }
 
 /// Whether the failure of a program counts, although its script went on to another.
-bool is_missed(const bootstrap::Notes::Failure& failure, Rank rank, const History& log) {
+bool is_missed(const bootstrap::Notes::Failure& failure, Rank rank, const History& log,
+               const Demands& demands) {
   const bool has_crashed = failure.status == 0;
   for (const Job& stage : log.jobs()) {
     if (rank >= stage.size()) continue;
@@ -153,7 +154,8 @@ bool is_missed(const bootstrap::Notes::Failure& failure, Rank rank, const Histor
       if (change.come.life == failure.life) process = change.come;
     }
     if (process.life != failure.life) continue;
-    if (went_on_without({.rank = rank, .generation = process.generation}, stage)) return false;
+    if (went_on_without({.rank = rank, .generation = process.generation}, stage))
+      return !demands.has_recovery;
     if (stage.roster()[rank].generation > process.generation) return stage.is_past_its_work();
     // Only a stage with views says that it had work to finish. Otherwise a status may be an answer.
     return has_crashed || !stage.workers().empty();
@@ -161,10 +163,11 @@ bool is_missed(const bootstrap::Notes::Failure& failure, Rank rank, const Histor
   return has_crashed;
 }
 
-JobStatus check_earlier_programs(std::span<const Ending> endings, const History& log) {
+JobStatus check_earlier_programs(std::span<const Ending> endings, const History& log,
+                                 const Demands& demands) {
   for (const Ending& ending : endings) {
     for (const bootstrap::Notes::Failure& failure : ending.notes.earlier) {
-      if (!ending.exit.ok() || !is_missed(failure, ending.rank, log)) continue;
+      if (!ending.exit.ok() || !is_missed(failure, ending.rank, log, demands)) continue;
       return {std::max(static_cast<int>(failure.status), EXIT_FAILURE),
               fmt::format("the script of rank {} went on after a program had failed, so its work "
                           "may be missing",
@@ -242,8 +245,8 @@ JobStatus status_of(std::span<const Ending> endings, const History& log, const D
                         "missing",
                         ending.rank)};
   }
-  for (const JobStatus& status :
-       {check_signals(endings, log, demands), check_earlier_programs(endings, log), size}) {
+  for (const JobStatus& status : {check_signals(endings, log, demands),
+                                  check_earlier_programs(endings, log, demands), size}) {
     if (status.code != 0) return status;
   }
   const auto has_joined = [](const Ending& ending) { return ending.notes.has(Note::joined); };

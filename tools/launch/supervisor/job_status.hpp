@@ -19,6 +19,7 @@ namespace landfall::launch {
 struct Demands {
   Rank min_ranks = 0;
   bool must_be_joined = false;  ///< The ranks are known to run a program that uses Landfall.
+  bool has_recovery = false;    ///< Otherwise no failure is to be outlived.
   int signal = 0;               ///< By which the launcher has ended the job.
 };
 

@@ -39,7 +39,7 @@ Supervisor::Supervisor(Ranks& ranks, const Supervision& supervision)
       on_roster_(supervision.on_roster),
       save_(supervision.save),
       recovery_(supervision.recovery),
-      demands_{recovery_.min_ranks, supervision.must_be_joined},
+      demands_{recovery_.min_ranks, supervision.must_be_joined, recovery_.is_on()},
       restarts_(recovery_.restarts) {
   if (log_ != nullptr) log_->while_waiting(std::bind_front(&Supervisor::wait_for_log, this));
   if (save_) recall(supervision.kept);
