@@ -1,5 +1,6 @@
 #include "bootstrap/held_signal.hpp"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <unistd.h>
 
@@ -9,6 +10,7 @@
 #include <cstdlib>
 
 #include "bootstrap/notes.hpp"
+#include "os/own_files.hpp"
 
 namespace landfall::bootstrap {
 namespace {
@@ -30,7 +32,7 @@ bool is_handled_here() {
 
 /// The parent is the agent itself, or a wrapper that passes the signal on.
 bool has_agent_a_notice(pid_t sender) {
-  for (int waited_ms = 0; ::access(notice_file, F_OK) != 0; waited_ms += look_period_ms) {
+  for (int waited_ms = 0; !os::open_own_file(notice_file, O_RDONLY); waited_ms += look_period_ms) {
     if (sender == ::getppid() || waited_ms >= time_for_the_agent_ms) return false;
     ::poll(nullptr, 0, look_period_ms);
   }

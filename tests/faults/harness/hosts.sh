@@ -47,10 +47,19 @@ lose_node() {
   kill -s STOP "${lost[@]}" && kill -s KILL "${lost[@]}"
   scontrol update nodename="$1" state=down reason=lost  # As Slurm does after SlurmdTimeout.
 }
+# lose_whole_node NAME: the same with any batch script. Children die first, or the kernel would wake and signal the orphans.
+lose_whole_node() {
+  local own lost
+  own=$(grep -lszx "SLURMD_NODENAME=$1" /proc/[0-9]*/environ | cut -d / -f 3 | paste -sd ,)
+  mapfile -t lost < <(ps -o pid=,ppid= -p "$own" | xargs -n 1 echo | sort -nru)
+  kill -s STOP "${lost[@]}" "$(<"$SLURM_FOLDER/$1.pid")"
+  kill -s KILL "${lost[@]}" "$(<"$SLURM_FOLDER/$1.pid")"
+  scontrol update nodename="$1" state=down reason=lost
+}
 # have_ended RANK...: whether the processes that the files pid.RANK name have.
 have_ended() { for rank; do [[ -s pid.$rank && ! -e /proc/$(<"pid.$rank") ]] || return; done; }
 queue_is_empty() { [[ -z $(squeue --noheader) ]]; }
-export -f lose_node have_ended queue_is_empty
+export -f lose_node lose_whole_node have_ended queue_is_empty
 
 # From Slurm 23.02, srun exits with 1 if a node of its step has failed. This gives any release that behaviour.
 fail_steps_as_slurm_23() {

@@ -8,12 +8,7 @@ cat >operate <<'END'
 sbatch --wait --nodes=2 --ntasks-per-node=1 --no-requeue "$CHECKOUT/examples/slurm/job.sbatch" \
   sh -c 'echo $$ >"pid.$SLURMD_NODENAME"; exec sleep 300' &
 within 30 have 2 'pid.n?' || exit
-if control; then
-  scancel 1
-else
-  batch=$(grep -lszx SLURMD_NODENAME=n1 /proc/[0-9]*/environ | cut -d / -f 3)
-  kill -s STOP $batch $(ps -o ppid= $batch) && lose_node n1 "$(<pid.n1)" && kill -s KILL $batch
-fi
+if control; then scancel 1; else lose_whole_node n1; fi
 wait $!
 echo $? >code
 END

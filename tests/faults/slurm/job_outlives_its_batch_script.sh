@@ -11,14 +11,12 @@ cat >operate <<'END'
 sbatch --nodes=2 --nodelist=n1,n2 --ntasks-per-node=1 "$CHECKOUT/examples/slurm/job.sbatch" sh rank
 sbatch --nodes=2 --nodelist=n3,n4 --ntasks-per-node=1 --no-requeue "$CHECKOUT/examples/slurm/job.sbatch" sh rank
 within 30 have 4 'pid.n?' || exit
-for node in $(if control; then echo n2 n4; else echo n1 n3; fi); do
-  batch=$(grep -lszx "SLURMD_NODENAME=$node" /proc/[0-9]*/environ | cut -d / -f 3)
-  kill -s STOP $batch $(ps -o ppid= $batch) && lose_node "$node" "$(<"pid.$node")" && kill -s KILL $batch
-done
+for node in $(if control; then echo n2 n4; else echo n1 n3; fi); do lose_whole_node "$node"; done
 states() { squeue --noheader --states=all --sort=i --format=%T | xargs; }
 have_ended() { [[ $(states) == "PENDING CANCELLED" ]]; }
 within "$(control && echo 10 || echo 25)" have_ended
 states >states
+cp "$SLURM_FOLDER/slurmctld.log" .
 END
 export -f within have control
 NODES=4 "$CHECKOUT/scripts/with-slurm" bash operate >slurm.log 2>&1

@@ -3,6 +3,7 @@
 
 #include "launch/agent/host_ranks.hpp"
 #include "launch/process/signal_queue.hpp"
+#include "os/own_files.hpp"
 
 namespace landfall::launch {
 
@@ -31,8 +32,7 @@ void HostRanks::note_signal(int signal_number) {
 void HostRanks::hold_sigterm() {
   holds_sigterm_since_ = Clock::now();
   // On a disk without room even for that, the ranks die of the signal.
-  const os::Descriptor file(
-      ::open(notice_file().c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  os::open_own_file(notice_file().c_str(), O_WRONLY | O_CREAT);
 }
 
 bool HostRanks::is_owed_sigterm(Rank rank) {
