@@ -58,6 +58,7 @@ int Agent::run() {
     }
     if (!status_) keep_in_touch();
   }
+  if (status_ && succession_) succession_->note_the_jobs_end();
   if (status_ && supervisor() != nullptr) await_supervisor();
   return status_.value_or(128 + leaves_for_);
 }

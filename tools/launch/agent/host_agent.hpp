@@ -14,9 +14,6 @@
 
 namespace landfall::launch {
 
-/// An agent has founded a job, and then finds that the job exists already.
-struct FoundedInVain {};
-
 /// Tells this boot of the host from all others.
 std::string own_boot();
 /// Ends any earlier agent of this place. The result marks this one for the next.
@@ -87,8 +84,6 @@ class Agent {
   void keep_in_touch();
   /// The job may have gone on without its first host.
   void search_for_the_office(Succession& succession);
-  /// A first host that has rebooted may have looked for the job before its network was up.
-  void search_for_an_elder();
   void end_call(bootstrap::Outcome& outcome, bool was_closed);
   [[nodiscard]] Clock::duration patience() const;
   [[noreturn]] void give_up(const char* reason) const;

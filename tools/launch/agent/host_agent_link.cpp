@@ -63,9 +63,14 @@ void Agent::greet(std::shared_ptr<Carrier> carrier) {
 
 void Agent::take(const Message& message) {
   if (link_.accept(message)) return obey(message);
-  if (message.kind == Kind::refusal) throw std::runtime_error(message.text);
-  if (message.kind == Kind::busy) {
-    if (Clock::now() - began_at_ > time_to_take_a_place) throw std::runtime_error(message.text);
+  // Another launch that has taken a supervisor's address has no say over this one.
+  const bool is_stranger = message.kind == Kind::refusal && message.number != 0 && has_voters();
+  if (is_stranger) succession_.value().note_gone();
+  if (message.kind == Kind::refusal && !is_stranger) throw std::runtime_error(message.text);
+  if (message.kind == Kind::busy || is_stranger) {
+    if (message.number != 0 && !is_stranger) began_at_ = Clock::now();
+    if (message.number == 0 && Clock::now() - began_at_ > time_to_take_a_place)
+      throw std::runtime_error(message.text);
     link_.attach(nullptr);
     next_call_ = Clock::now() + pause_between_calls;
   }
@@ -91,7 +96,6 @@ void Agent::keep_in_touch() {
   if (silence_ > patience() && (silence_ > 2 * patience() || !ranks_.may_keep_copies()))
     give_up("does not answer");
   if (succession_ && std::exchange(must_search_, false)) search_for_the_office(*succession_);
-  if (is_supervisors_parent_ && !has_voters() && !setup_.is_detached()) search_for_an_elder();
   const bool is_heard = link_.is_open() && silence_ < longest_lull;
   if (is_heard || !is_calling_.expired() || Clock::now() < next_call_) return;
   bootstrap::Endpoints endpoints;
@@ -127,8 +131,9 @@ void Agent::end_call(bootstrap::Outcome& outcome, bool was_closed) {
     return;
   }
   // A refusal alone may be a firewall's. And some launchers cannot be called at all.
-  if (was_closed && (is_refused || !has_called_) && supervisor() == nullptr) give_up("has gone");
-  must_search_ = !is_welcome_ && setup_.attempt == 0;
+  must_search_ = succession_ && !is_welcome_ && setup_.attempt == 0;
+  if (was_closed && (is_refused || !has_called_) && supervisor() == nullptr && !must_search_)
+    give_up("has gone");
 }
 
 Clock::duration Agent::patience() const {

@@ -80,12 +80,4 @@ void Agent::search_for_the_office(Succession& succession) {
   next_search_ = Clock::now() + pause_between_searches;
 }
 
-void Agent::search_for_an_elder() {
-  if (Clock::now() < std::max(next_search_, began_at_ + pause_between_searches)) return;
-  const std::vector<std::string> others(setup_.names.begin() + 1, setup_.names.end());
-  const auto answer = find_office(setup_.key(), others, setup_.agents_port, searches_++);
-  if (answer && !answer->is_orphan && answer->office.launch != setup_.launch) throw FoundedInVain{};
-  next_search_ = Clock::now() + pause_between_searches;
-}
-
 }  // namespace landfall::launch

@@ -11,7 +11,7 @@
 
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/text.hpp"
-#include "launch/takeover/succession.hpp"
+#include "launch/takeover/inquiries.hpp"
 
 namespace landfall::launch {
 namespace {

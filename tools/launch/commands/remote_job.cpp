@@ -19,7 +19,8 @@
 #include "launch/process/job_id.hpp"
 #include "launch/process/system.hpp"
 #include "launch/supervisor/supervisor.hpp"
-#include "launch/takeover/succession.hpp"
+#include "launch/takeover/founding.hpp"
+#include "launch/takeover/inquiries.hpp"
 #include "membership/keeper_line.hpp"
 
 namespace landfall::launch {
@@ -322,13 +323,23 @@ int run_as_listed_agent(const RemoteJobSpec& given, const std::string& host) {
   const std::optional<Place> place = own_place(layout, host, spec.hosts_file);
   setup.place = place.value_or(0);
   setup.supervisor = {layout.hosts.front()};
+  setup.work = variable("LANDFALL_PROGRAM");
+  if (setup.work.empty()) setup.work = wire::pack(spec.command);
   if (layout.recovery.is_on()) {
     setup.logins.clear();
     layout.make_lasting(spec, spec.job_dir);
+    if (layout.recovery.max_ranks > 0 && layout.hosts.size() == 1) {
+      throw std::invalid_argument(fmt::format(
+          "with --max-ranks, {} must list two hosts or more: one that has rebooted could not tell "
+          "alone whether the job has gone on without it",
+          spec.hosts_file));
+    }
+    setup.mark_file = JobMark::path_for(setup, variable("LANDFALL_SECRET_FILE"));
+    std::set<Place> founders;
+    for (const Berth& berth : layout.berths) founders.insert(berth.place);
+    setup.founders.assign(founders.begin(), founders.end());
     if (!place) enlist(setup, host.empty() ? own_host() : host, spec.hosts_file);
-    // The first host may be coming back to a job that has gone on without it.
-    if (setup.place == 0 && !find_office(setup.key(), setup.names, setup.agents_port) &&
-        !(layout.recovery.max_ranks > 0 && is_called_by_a_job(setup.key(), setup.agents_port)))
+    if (place && must_found_the_job(setup, /*may_grow=*/layout.recovery.max_ranks > 0))
       return layout.found(spec, /*fan_out=*/0);
   } else {
     setup.logins = {""};

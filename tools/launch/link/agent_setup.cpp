@@ -15,7 +15,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentSetup, errand, job_dir, record, command,
                                    secret, hosts, job_id, supervisor, port, patience, slow_after_ms,
                                    place, attempt, launch, doomed_boot, is_direct, is_task,
                                    remote_start, program, logins, names, agents_port, keeper_port,
-                                   printed)
+                                   printed, work)
 
 namespace {
 
@@ -46,7 +46,7 @@ wire::Secret AgentSetup::key() const {
 }
 
 std::uint64_t AgentSetup::hash_of_layout() const {
-  std::string text = hosts;
+  std::string text = hosts + '\n' + work;
   for (const char* name : {"LANDFALL_SIZE", "LANDFALL_RECOVERS", "LANDFALL_STAGE"})
     text += '\n' + (variables.contains(name) ? variables.at(name) : "");
   return bootstrap::hash_of_stage(text);
@@ -64,6 +64,11 @@ Command AgentSetup::command_for(std::uint32_t other_place) const {
 
 std::string AgentSetup::id_of_ranks() const {
   return fmt::format("{}{}{:016x}", job_id, job_id.empty() ? "" : ".", launch);
+}
+
+std::string port_in_use(std::uint16_t port) {
+  return fmt::format("port {}, on which the job's agents are to call, is in use, as by another job",
+                     port);
 }
 
 std::chrono::seconds patience_with_silence() {

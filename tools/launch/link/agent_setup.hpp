@@ -27,6 +27,8 @@ struct AgentSetup {
   std::string secret;
   std::string hosts;   ///< The text of the ranks' hosts file.
   std::string job_id;  ///< The user's, or empty.
+  /// What agents that the user starts must agree on: LANDFALL_PROGRAM, or else their command.
+  std::string work;
 
   std::vector<std::string> supervisor;  ///< The names or addresses of its host.
   std::uint16_t port = 0;
@@ -54,6 +56,8 @@ struct AgentSetup {
   std::vector<std::string> names;  ///< Of the hosts, by place. Empty for any other job.
   std::uint16_t agents_port = 0;   ///< Where agents answer each other, if that is free.
   std::uint16_t keeper_port = 0;   ///< As the user has given it.
+  std::string mark_file;           ///< See `JobMark`. Empty unless the user has started the agent.
+  std::vector<Place> founders;  ///< Of such a job: the places in which its ranks began, in order.
 
   /// A detached job's folder, which has the job folder within it. Or else that of a lasting job.
   std::string job_dir;
@@ -79,7 +83,7 @@ struct AgentSetup {
 
   /// With which agents call the supervisor.
   [[nodiscard]] wire::Secret key() const;
-  /// Agents that differ in this would disagree on who is where.
+  /// Agents that differ in this would disagree on who is where, or on what they compute.
   [[nodiscard]] std::uint64_t hash_of_layout() const;
   /// Starts an agent there, which then asks for its setup.
   [[nodiscard]] Command command_for(std::uint32_t other_place) const;
@@ -104,6 +108,13 @@ struct Hello {
   Position position{};
   std::uint64_t port = 0;
 };
+
+/// Why an agent with another `hash_of_layout` is refused.
+inline constexpr const char* other_layout =
+    "this agent's command, hosts file or options differ from those of the job; if the commands are "
+    "meant to differ, give all agents one LANDFALL_PROGRAM";
+/// Why a job cannot start.
+std::string port_in_use(std::uint16_t port);
 
 /// An agent of another release would misread the messages.
 inline constexpr const char* link_format = "3";

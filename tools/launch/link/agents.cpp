@@ -36,11 +36,7 @@ Agents::Agents(Plan plan, Handlers handlers)
   listener_ = setup.port == 0 ? bootstrap::listen_in_range(any, 0, 0, 0)
                               : bootstrap::try_listen({any, setup.port});
   if (!listener_ && plan_.term > 1) listener_ = bootstrap::listen_in_range(any, 0, 0, 0);
-  if (!listener_) {
-    throw std::runtime_error(
-        fmt::format("port {}, on which the job's agents are to call, is in use, as by another job",
-                    setup.port));
-  }
+  if (!listener_) throw std::runtime_error(port_in_use(setup.port));
   setup.port = bootstrap::local_endpoint(listener_).port;
   setup.supervisor.clear();
   for (const bootstrap::Address& address : interfaces.candidates()) {
@@ -256,10 +252,12 @@ void Agents::read_caller(Caller& caller) {
 }
 
 std::optional<Message> Agents::objection_to(const Hello& hello) const {
-  if (hello.launch != 0 && hello.launch != setup().launch)
-    return refusal("this agent belongs to an earlier launch of the job");
-  if (hello.place >= seats_.size() || hello.hosts != layout_)
-    return refusal("this agent's hosts file or options differ from those of the job");
+  if (hello.launch != 0 && hello.launch != setup().launch) {
+    return Message{.kind = Kind::refusal,
+                   .number = setup().launch,
+                   .text = "this agent belongs to an earlier launch of the job"};
+  }
+  if (hello.place >= seats_.size() || hello.hosts != layout_) return refusal(other_layout);
   // An election has begun, in which most of the job took part.
   if (hello.term > plan_.term) std::_Exit(no_connection);
   if (hello.term != 0 && hello.term < plan_.term)

@@ -26,9 +26,10 @@ struct Message {
     office,    ///< The same text, for an agent that has yet to follow that term.
     question,  ///< The text is a `Question` to an agent, or its `Answer`.
     request,   ///< The text is a `PoolRequest`, or its `PoolAnswer`.
-    busy,      ///< Another agent is still heard in that place.
+    busy,      ///< Another agent is still heard in that place. `number` 1: there is no job yet.
     file,      ///< Of a detached job's folder. The first line of the text is its name.
-    refusal,   ///< The text says why. The agent ends, with its ranks.
+    refusal,   ///< The text says why. The agent ends, with its ranks. `number` names the sender's
+               ///< launch, if that is not the agent's.
     goodbye,   ///< On the streams that ssh gave an agent, once it has had `over`.
 
     // To an agent.

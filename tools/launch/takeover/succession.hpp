@@ -5,63 +5,15 @@
 #include <memory>
 #include <optional>
 
-#include "bootstrap/directory/resolver.hpp"
 #include "bootstrap/rpc/rpc_loop.hpp"
 #include "launch/link/agent_setup.hpp"
 #include "launch/link/link.hpp"
 #include "launch/process/guardian.hpp"
 #include "launch/process/process.hpp"
-#include "launch/takeover/election.hpp"
+#include "launch/takeover/founding.hpp"
+#include "launch/takeover/inquiries.hpp"
 
 namespace landfall::launch {
-
-/// Puts questions to agents, each on a connection of its own.
-class Inquiries {
- public:
-  using Handler = std::function<void(const std::optional<Answer>&)>;
-
-  /// The arguments must outlive this object.
-  Inquiries(bootstrap::RpcLoop& rpc, const Poller& poller) : rpc_(rpc), poller_(poller) {}
-
-  void ask(const std::string& host, std::uint16_t port, const Question& question, Handler handler);
-  /// Runs the handlers of those that have ended.
-  void work();
-  [[nodiscard]] bool awaits_a_name() const;
-  [[nodiscard]] bool is_idle() const { return open_.empty(); }
-
- private:
-  struct Inquiry {
-    std::string host;
-    std::uint16_t port = 0;
-    std::string question;
-    Handler handler;
-    Clock::duration time_to_connect{};
-    bool is_dialled = false;
-    bool has_failed = false;
-    std::optional<Carrier> carrier{};
-    Clock::time_point began_at = Clock::now();
-  };
-
-  void dial(const std::shared_ptr<Inquiry>& inquiry);
-  bool has_ended(const std::shared_ptr<Inquiry>& inquiry);
-
-  bootstrap::RpcLoop& rpc_;
-  const Poller& poller_;
-  bootstrap::Resolver resolver_;
-  std::list<std::shared_ptr<Inquiry>> open_;
-};
-
-inline constexpr std::size_t hosts_in_an_attempt = 32;
-/// Asks the agents on some of those `hosts` for the job's supervisor, within a second or so. Each
-/// `attempt` asks others. An orphan's answer counts only if there is no other.
-std::optional<Answer> find_office(const wire::Secret& key, const std::vector<std::string>& hosts,
-                                  std::uint16_t port, unsigned attempt = 0);
-
-/// A job's orphans, or its supervisor's agent, call the first host within this time.
-inline constexpr auto time_to_be_called = Election::time_to_be_orphaned + 2 * pulse_period;
-/// Whether they do. A job that has grown onto hosts which the file lacks can be found in no other
-/// way, once the listed ones are lost.
-bool is_called_by_a_job(const wire::Secret& key, std::uint16_t port);
 
 /// What an agent of a lasting job does beyond its ranks: it keeps a copy of the ledger, takes part
 /// in elections, and is the parent of the supervisor while it has won one.
@@ -81,6 +33,7 @@ class Succession {
   void learn_of(const Office& office) { election_.learn_of(office, now_); }
   void note_led() { election_.note_led(now_); }
   void note_gone() { election_.note_gone(now_); }
+  void note_the_jobs_end() { mark_.remove(); }
   void resign() { election_.resign(); }
 
   [[nodiscard]] std::uint64_t term() const { return election_.term(); }
@@ -108,6 +61,8 @@ class Succession {
   Ledger ledger_;
   Election election_;
   Inquiries inquiries_;
+  JobMark mark_{setup_};
+  bool has_left_its_founders_ = false;
   os::Descriptor listener_;
   std::list<std::pair<Carrier, Clock::time_point>> callers_;
 

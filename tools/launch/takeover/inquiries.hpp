@@ -1,0 +1,67 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "bootstrap/directory/resolver.hpp"
+#include "bootstrap/rpc/rpc_loop.hpp"
+#include "launch/link/agent_setup.hpp"
+#include "launch/link/link.hpp"
+#include "launch/takeover/election.hpp"
+
+namespace landfall::launch {
+
+/// It may have the whole ledger.
+inline constexpr std::chrono::seconds time_for_an_answer{4};
+/// A job's orphans, or its supervisor's agent, call the first host within this time.
+inline constexpr auto time_to_be_called = Election::time_to_be_orphaned + 2 * pulse_period;
+inline constexpr std::size_t hosts_in_an_attempt = 32;
+
+// For the callee.
+bootstrap::Address any_address();
+wire::Letter accept_any(const wire::Greeting& call);
+
+/// Puts questions to agents, each on a connection of its own.
+class Inquiries {
+ public:
+  using Handler = std::function<void(const std::optional<Answer>&)>;
+
+  /// The arguments must outlive this object.
+  Inquiries(bootstrap::RpcLoop& rpc, const Poller& poller) : rpc_(rpc), poller_(poller) {}
+
+  void ask(const Voter& agent, const Question& question, Handler handler);
+  /// Runs the handlers of those that have ended.
+  void work();
+  [[nodiscard]] bool awaits_a_name() const;
+  [[nodiscard]] bool is_idle() const { return open_.empty(); }
+
+ private:
+  struct Inquiry {
+    Voter agent;
+    std::string question;
+    Handler handler;
+    Clock::duration time_to_connect{};
+    bool is_dialled = false;
+    bool has_failed = false;
+    std::optional<Carrier> carrier{};
+    Clock::time_point began_at = Clock::now();
+  };
+
+  void dial(const std::shared_ptr<Inquiry>& inquiry);
+  bool has_ended(const std::shared_ptr<Inquiry>& inquiry);
+
+  bootstrap::RpcLoop& rpc_;
+  const Poller& poller_;
+  bootstrap::Resolver resolver_;
+  std::list<std::shared_ptr<Inquiry>> open_;
+};
+
+/// Some of those `hosts`, and others for each `attempt`.
+std::vector<std::string> hosts_of_attempt(const std::vector<std::string>& hosts, unsigned attempt);
+/// Asks their agents for the job's supervisor, within a second or so. An orphan's answer counts
+/// only if there is no other.
+std::optional<Answer> find_office(const wire::Secret& key, const std::vector<std::string>& hosts,
+                                  std::uint16_t port, unsigned attempt = 0);
+
+}  // namespace landfall::launch
