@@ -30,6 +30,6 @@ expect_work_on(range(5), 60)
 finish(agents[2])
 expect(lambda: not list(folder.glob("secret.*")), "the removal of the job's mark")
 alone = start_agent(0, "one")
-expect(lambda: alone.poll() == 2 and "two hosts or more" in text(), "the refusal of a file of one host", 5)
+expect(lambda: alone.poll() == 1 and "two hosts or more" in text(), "the refusal of a file of one host", 5)
 holds("the job has one history")
 END
