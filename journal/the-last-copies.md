@@ -41,3 +41,8 @@ schedule in 10,000 still hung so. To count its vote for the change would be neat
 
 `keepers.pml` had only asked whether two histories can both be relied on, and they could not. It now also asks whether each holder can follow
 a keeper that is sure. With the old rule, `KEEP_CHANGES`, that fails after 19,230 states.
+
+The model had also held without the condition on an operator's excuse. With two founders and one death it fails without that, by `ANY_EXCUSE`. At that size it first failed
+with the condition too, as did the model of 0.6: a keeper settled a decision after its only holder had died and been excused. Nobody could have heard of that, so with excuses
+a decision now counts only if a holder lives. The old search has the same number of states as before. The model still holds without the witness's fence, with two founders, and
+with three and one death. A search with four did not end in 150 s.

@@ -25,6 +25,7 @@
  *   KEEP_CHANGES    A rank never drops a change, even one that is not backed.
  *   ACT_UNBACKED    It acts on a change at once, and so drops what it cannot take back.
  *   DROP_FOR_ANY    It drops entries for a keeper that is not sure.
+ *   ANY_EXCUSE      The operator's word goes to a keeper that lacks a settled decision.
  *   FIRST_TIES_WIN  Half of the founders are enough for a first keeper, with or without the lowest.
  * With SHOW_TAKEOVER it fails once a later keeper has settled a decision without all the founders.
  */
@@ -116,6 +117,13 @@ inline take_over() {
   told_of_one = told_of_one | sure
 }
 
+/* An operator's word that was true stays so if a keeper settles what only the dead could have heard. */
+#ifdef EXCUSES
+#define listeners (holders(log[k]) & ~dead)
+#else
+#define listeners holders(log[k])
+#endif
+
 inline back_and_settle() {
   in_favour = pledged[k] & holders(log[k]) & ~excused[k] & ~seen_dead[k];
   abstaining = excused[k];
@@ -129,7 +137,7 @@ inline back_and_settle() {
   :: else
   fi;
   if
-  :: backed[k] >= last_change(log[k]) && ends_with_a_decision(log[k]) && holders(log[k]) != 0 &&
+  :: backed[k] >= last_change(log[k]) && ends_with_a_decision(log[k]) && listeners != 0 &&
      (holders(log[k]) & ~have_it[k]) == 0 ->
      rely_on(log[k]);
 #ifdef SHOW_TAKEOVER
@@ -185,6 +193,11 @@ inline take_answer() {
 #define acted_on_by(r) last_change(copy[r])
 #else
 #define acted_on_by(r) backed_at(r)
+#endif
+#ifdef ANY_EXCUSE
+#define may_excuse true
+#else
+#define may_excuse begins(log[k], relied_on)
 #endif
 #ifdef DROP_FOR_ANY
 #define may_drop true
@@ -265,7 +278,7 @@ end:
           :: skip
           fi
 #ifdef EXCUSES
-       :: k > 0 && runs(k) && has(dead, r) && begins(log[k], relied_on) -> excused[k] = excused[k] | only(r)
+       :: k > 0 && runs(k) && has(dead, r) && may_excuse -> excused[k] = excused[k] | only(r)
 #endif
        :: skip
        fi;
