@@ -125,7 +125,8 @@ class LANDFALL_API Collectives {
   /// The owner's own values come first, so fill `tile` with zeros to get the others' sum alone.
   /// These tags are separate from those of multicasts. Here and in a multicast, `Sources::any()`
   /// means the group's members, and the default priority is 0. For a tile of up to 1 KiB, 0 means
-  /// the group's priority.
+  /// the group's priority. A `header` or `buffer_follows` is refused, and `at_once` and
+  /// `revoke_on_close` change nothing.
   template <LastingRange R, typename How>
   void reduce(const Sources& contributors, Tag tag, R&& tile, How how, Callback callback,
               PostOptions options = {}) {
@@ -155,7 +156,7 @@ class LANDFALL_API Collectives {
   void multicast(const Sources& receivers, Tag tag, ConstBuffer tile, Callback callback,
                  PostOptions options = {});
   /// Completes once `buffer` holds the tile and has been relayed, without waiting for receivers
-  /// that have not posted. The buffer may be larger than the tile.
+  /// that have not posted. The buffer may be larger than the tile, unless `exact_size` is set.
   void receive_multicast(Rank root, const Sources& receivers, Tag tag, MutableBuffer buffer,
                          Callback callback, PostOptions options = {});
 

@@ -39,14 +39,20 @@ std::uint64_t first_number_of(std::span<const Rank> members) {
 }
 
 /// Empty if there is nothing wrong.
-std::string fault_in(Tag tag, std::span<const std::byte> buffer) {
-  if (tag <= max_multicast_tag) return collectives::fault_in(buffer);
-  return fmt::format("the largest tag is {}", max_multicast_tag);
+std::string fault_in(Tag tag, Tag largest, const PostOptions& options) {
+  if (tag > largest) return fmt::format("the largest tag is {}", largest);
+  if (options.header != 0) return "it cannot carry a header";
+  return options.buffer_follows ? "it needs its buffer with the post" : "";
 }
 
-std::string fault_in(Tag tag, const Request& reduction) {
-  if (tag <= max_reduce_tag) return reduction.fault(0);
-  return fmt::format("the largest tag is {}", max_reduce_tag);
+std::string fault_in(Tag tag, std::span<const std::byte> buffer, const PostOptions& options) {
+  const std::string fault = fault_in(tag, max_multicast_tag, options);
+  return fault.empty() ? collectives::fault_in(buffer) : fault;
+}
+
+std::string fault_in(Tag tag, const Request& reduction, const PostOptions& options) {
+  const std::string fault = fault_in(tag, max_reduce_tag, options);
+  return fault.empty() ? reduction.fault(0) : fault;
 }
 
 Sources with(const Sources& ranks, Rank another) {
@@ -187,7 +193,7 @@ void Collectives::reduce_bytes(const Sources& contributors, Tag tag, MutableBuff
   Setting setting = state_->tagged_setting("reduce", guarded, tag, tile.bytes().size(),
                                            std::move(callback), options);
   Request request{Kind::reduce, tile.bytes(), {}, std::move(combiner)};
-  if (std::string fault = fault_in(tag, request); !fault.empty()) {
+  if (std::string fault = fault_in(tag, request, options); !fault.empty()) {
     refuse(std::move(setting), std::move(fault));
   } else {
     start_tile_sum(std::move(setting), std::move(others), tag, std::move(request));
@@ -200,7 +206,7 @@ void Collectives::contribute_bytes(Rank owner, Tag tag, ConstBuffer values, Comb
                                            std::move(callback), options);
   const std::span bytes(const_cast<std::byte*>(values.bytes().data()), values.bytes().size());
   Request request{Kind::reduce, bytes, {}, std::move(combiner)};
-  if (std::string fault = fault_in(tag, request); !fault.empty()) {
+  if (std::string fault = fault_in(tag, request, options); !fault.empty()) {
     refuse(std::move(setting), std::move(fault));
   } else if (owner == state_->channel.rank()) {
     refuse(std::move(setting),
@@ -215,7 +221,7 @@ void Collectives::multicast(const Sources& receivers, Tag tag, ConstBuffer tile,
   const auto [others, guarded] = state_->others_among(receivers);
   Setting setting = state_->tagged_setting("multicast", guarded, tag, tile.bytes().size(),
                                            std::move(callback), options);
-  if (std::string fault = fault_in(tag, tile.bytes()); !fault.empty()) {
+  if (std::string fault = fault_in(tag, tile.bytes(), options); !fault.empty()) {
     refuse(std::move(setting), std::move(fault));
   } else {
     start_multicast_root(std::move(setting), others, tag, tile.bytes());
@@ -228,12 +234,12 @@ void Collectives::receive_multicast(Rank root, const Sources& receivers, Tag tag
   const Sources& meant = state_->meant_by(receivers);
   Setting setting = state_->tagged_setting("multicast", with(meant, root), tag,
                                            buffer.bytes().size(), std::move(callback), options);
-  if (std::string fault = fault_in(tag, buffer.bytes()); !fault.empty()) {
+  if (std::string fault = fault_in(tag, buffer.bytes(), options); !fault.empty()) {
     refuse(std::move(setting), std::move(fault));
   } else if (self == root || !meant.contains(self)) {
     refuse(std::move(setting), fmt::format("rank {} is the root, or not a receiver", self));
   } else {
-    start_multicast_receiver(std::move(setting), root, tag, buffer.bytes());
+    start_multicast_receiver(std::move(setting), root, tag, buffer.bytes(), options.exact_size);
   }
 }
 

@@ -18,6 +18,7 @@ constexpr std::uint64_t control_index = guard_index + 1;
 struct Ready {
   TagBlock tags;
   std::uint64_t buffer_bytes = 0;
+  std::uint64_t least_bytes = 0;
 };
 
 struct Start {
@@ -100,6 +101,11 @@ class Root final : public Participant {
                   fmt::format("the tile has {} bytes, but rank {} has room for {}", tile_.size(),
                               rank, ready.buffer_bytes));
     }
+    if (tile_.size() < ready.least_bytes) {
+      return fail(ErrorCode::invalid_argument, rank,
+                  fmt::format("the tile has {} bytes, but rank {} needs exactly {}", tile_.size(),
+                              rank, ready.least_bytes));
+    }
     if (!is_relayed(tile_.size())) {
       send(rank, ready.tags[control_index], {bytes_of(start_).bytes(), tile_}, [] {});
       return;
@@ -121,11 +127,11 @@ class Root final : public Participant {
 
 class Receiver final : public Participant {
  public:
-  Receiver(Setting setting, Rank root, Tag tag, std::span<std::byte> buffer)
+  Receiver(Setting setting, Rank root, Tag tag, std::span<std::byte> buffer, bool exact_size)
       : Participant(std::move(setting)),
         root_(root),
         buffer_(buffer),
-        ready_{tags(), buffer.size()} {
+        ready_{tags(), buffer.size(), exact_size ? buffer.size() : 0} {
     result_.peer = root;
     result_.tag = tag;
   }
@@ -180,8 +186,9 @@ void start_multicast_root(Setting setting, const std::vector<Rank>& receivers, T
   std::make_shared<Root>(std::move(setting), receivers, tag, tile)->start();
 }
 
-void start_multicast_receiver(Setting setting, Rank root, Tag tag, std::span<std::byte> buffer) {
-  std::make_shared<Receiver>(std::move(setting), root, tag, buffer)->start();
+void start_multicast_receiver(Setting setting, Rank root, Tag tag, std::span<std::byte> buffer,
+                              bool exact_size) {
+  std::make_shared<Receiver>(std::move(setting), root, tag, buffer, exact_size)->start();
 }
 
 }  // namespace landfall::collectives

@@ -16,6 +16,7 @@ namespace landfall::collectives {
 
 void start_multicast_root(Setting setting, const std::vector<Rank>& receivers, Tag tag,
                           std::span<const std::byte> tile);
-void start_multicast_receiver(Setting setting, Rank root, Tag tag, std::span<std::byte> buffer);
+void start_multicast_receiver(Setting setting, Rank root, Tag tag, std::span<std::byte> buffer,
+                              bool exact_size);
 
 }  // namespace landfall::collectives

@@ -32,24 +32,28 @@ bool enter_abort(Log& log, const wire::Member& caller, int status, std::string_v
 }
 
 void call_to_abort(bootstrap::RpcLoop& rpc, const wire::Member& caller,
-                   std::span<const wire::Member> roster, int status) {
+                   std::span<const wire::Member> roster, int status, const OnUntold& on_untold) {
   for (const wire::Member& member : roster) {
     if (member.is_vacancy() || member.life == caller.life) continue;
     wire::Letter call = make_fence(caller, member.rank, static_cast<Rank>(roster.size()), {});
     call.greeting.is_retry = static_cast<std::uint8_t>(wire::FenceRequest::abort);
     call.greeting.session = status;
     rpc.call_member(member, std::move(call), bootstrap::call_timeout,
-                    [](const bootstrap::Outcome&) {});
+                    [on_untold, rank = member.rank](const bootstrap::Outcome& outcome) {
+                      using enum bootstrap::Result;
+                      if (on_untold && outcome.result != answered && outcome.result != refused)
+                        on_untold(rank);
+                    });
   }
 }
 
-void call_to_abort(bootstrap::RpcLoop& rpc, const History& log) {
+void call_to_abort(bootstrap::RpcLoop& rpc, const History& log, const OnUntold& on_untold) {
   const Entry& abort = log.abort().value();
   for (const Job& job : log.newest_jobs()) {
     // In the caller's name, so that ranks which know it to be retired can ignore it.
     const auto caller = std::ranges::find(abort.members, job.run(), &wire::Member::run);
     call_to_abort(rpc, caller != abort.members.end() ? *caller : wire::Member{.run = job.run()},
-                  job.places(), static_cast<int>(abort.number));
+                  job.places(), static_cast<int>(abort.number), on_untold);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string_view>
 
@@ -16,11 +17,15 @@ int abort_status(int code);
 /// caller is no rank. Returns whether the log's abort is this one.
 bool enter_abort(Log& log, const wire::Member& caller, int status, std::string_view cause);
 
+/// For a process that has not answered, and may still run.
+using OnUntold = std::function<void(Rank)>;
+
 /// Begins a call to each of `roster`'s other processes, which makes it exit with `status`.
 void call_to_abort(bootstrap::RpcLoop& rpc, const wire::Member& caller,
-                   std::span<const wire::Member> roster, int status);
+                   std::span<const wire::Member> roster, int status,
+                   const OnUntold& on_untold = {});
 /// The same for the log's abort, to the processes of its newest jobs.
-void call_to_abort(bootstrap::RpcLoop& rpc, const History& log);
+void call_to_abort(bootstrap::RpcLoop& rpc, const History& log, const OnUntold& on_untold = {});
 
 /// Throws if the log has an abort, for a process that is still joining.
 void refuse_if_aborted(const History& log);

@@ -128,7 +128,9 @@ void Store::publish(BlockKey key, ConstBuffer block, Callback released) const {
         [&service, &machine, result = std::move(result), released = std::move(released)]() mutable {
           if (!released) return;
           result.ready_at = Clock::now();
-          if (result.ok()) result.error = machine.end();
+          // A service that has been idle for long is ended by a cancel, which is no failure.
+          if (result.ok() && machine.end().code != ErrorCode::cancelled)
+            result.error = machine.end();
           if (!result.ok()) result.delivery = Delivery::not_delivered;
           const std::thread::id sleeper = released.sleeper();
           auto tell = [result, released = std::move(released)]() mutable { released(result); };

@@ -140,6 +140,29 @@ TEST(Multicast, IntoASmallBufferFailsBothEndsWithBothSizes) {
   EXPECT_EQ(received.buffer(), Bytes(99));
 }
 
+TEST(Multicast, WithAnExactSizeTakesOnlyATileThatFillsTheBuffer) {
+  Nodes nodes(2);
+  Bytes buffer(100);
+  const Completions received;
+  nodes[1].collectives().receive_multicast(0, 1, tag, buffer, received, {.exact_size = true});
+  EXPECT_THAT(multicast(nodes[0].collectives(), 1, tag, pattern(100)).wait(), Succeeded());
+  EXPECT_THAT(received.next(), Succeeded());
+  nodes[1].collectives().receive_multicast(0, 1, tag, buffer, received, {.exact_size = true});
+  EXPECT_THAT(multicast(nodes[0].collectives(), 1, tag, pattern(99)).wait(),
+              FailedWith(ErrorCode::invalid_argument));
+  EXPECT_THAT(received.next().error.message, HasSubstr("99 bytes, but rank 1 needs exactly 100"));
+}
+
+TEST(Multicast, RefusesTheOptionsThatItCannotHeed) {
+  for (const PostOptions& options :
+       {PostOptions{.header = 7}, PostOptions{.buffer_follows = true}}) {
+    Nodes nodes(1);
+    const Completions done;
+    nodes[0].collectives().multicast(0, tag, {}, done, options);
+    EXPECT_THAT(done.next(), FailedWith(ErrorCode::invalid_argument));
+  }
+}
+
 TEST(Multicast, FailsWhenAReceiverLeavesWithoutPosting) {
   Nodes nodes(3);
   const Transfer sent = multicast(nodes[0].collectives(), everyone, tag, pattern(mib));

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstdio>
 #include <memory>
+#include <set>
 #include <stdexcept>
 #include <thread>
 #include <utility>
@@ -119,6 +120,7 @@ class Scribe {
   }
 
   void abort(int code, const std::string& cause) {
+    refuse_another_release();
     try {
       membership::enter_abort(log_, {}, code, cause);
     } catch (const Exception& error) {
@@ -133,8 +135,17 @@ class Scribe {
           "some ranks may still run, since the keeper cannot write to its log. Its output says "
           "why");
     }
-    membership::call_to_abort(rpc_, log_);
+    std::set<Rank> untold;
+    membership::call_to_abort(rpc_, log_, [&](Rank rank) { untold.insert(rank); });
     rpc_.finish_calls();
+    // A keeper or a launcher goes on trying, but ranks do not read the log.
+    const bool has_keeper =
+        !job_.keeper.empty() || bootstrap::PrivateFolder(job_.job_dir).has(membership::keeper_file);
+    if (untold.empty() || has_keeper || has_job_ended()) return;
+    throw std::runtime_error(
+        fmt::format("{} of the ranks did not answer and may still run, such as rank {}. Repeat the "
+                    "command on a host that reaches them",
+                    untold.size(), *untold.begin()));
   }
 
   /// `last_commit` is empty unless the operator states it.
@@ -200,6 +211,28 @@ class Scribe {
 
  private:
   static constexpr auto patience = 5s;
+
+  /// Its ranks would not take the call, and its keeper might not be able to read the entry.
+  void refuse_another_release() {
+    constexpr std::size_t most_asked = 8;
+    const membership::Job& job = log_.jobs().back();
+    const membership::Roster holders = job.holders();
+    const auto results = std::make_shared<std::multiset<bootstrap::Result>>();
+    const std::size_t asked = std::min(holders.size(), most_asked);
+    for (const wire::Member& member : std::span(holders).first(asked)) {
+      rpc_.call_member(
+          member, membership::make_fence(job.founders().front(), member.rank, job.size(), {}), 1s,
+          [results](const bootstrap::Outcome& outcome) { results->insert(outcome.result); });
+    }
+    while (results->size() < asked && !results->contains(bootstrap::Result::answered))
+      rpc_.wait_for(5ms);
+    if (results->contains(bootstrap::Result::answered) ||
+        !results->contains(bootstrap::Result::foreign))
+      return;
+    throw std::runtime_error(
+        "something else answers in the ranks' places. If the job still runs, it is of another "
+        "release: use that one's command");
+  }
 
   /// Whether the host of every rank says that its process is gone.
   bool has_job_ended() {

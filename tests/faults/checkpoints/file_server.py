@@ -3,13 +3,22 @@
 import errno
 import os
 import sys
+import time
 
 from fusepy import FUSE, Operations
 
 disk, mount = sys.argv[1:]
+# With DELAY, each request takes so many seconds while DISK.slow exists. To be fair, requests then
+# overlap, and the client remembers names and attributes for a second.
+delay = float(os.environ.get("DELAY", "0"))
 
 
 class Mirror(Operations):  # type: ignore[misc]
+    def __call__(self, request: str, *arguments: object) -> object:
+        if delay and request not in ("flush", "release", "opendir", "releasedir", "access"):
+            time.sleep(delay if os.path.exists(disk + ".slow") else 0)
+        return super().__call__(request, *arguments)
+
     def getattr(self, path: str, file: object = None) -> dict[str, float]:
         status = os.lstat(disk + path)
         names = ["atime", "ctime", "mtime", "gid", "uid", "mode", "nlink", "size"]
@@ -60,4 +69,5 @@ class Mirror(Operations):  # type: ignore[misc]
         os.close(file)
 
 
-FUSE(Mirror(), mount, foreground=True, nothreads=True, attr_timeout=0, entry_timeout=0)
+cache = 1 if delay else 0
+FUSE(Mirror(), mount, foreground=True, nothreads=not delay, attr_timeout=cache, entry_timeout=cache)

@@ -10,10 +10,13 @@ LIBRARY=$prefix/lib/liblandfall-starpu-mpi.so
 # job SECONDS ARGUMENT...: landfall run, with its output in ./log.
 job() { timeout -k 15 "$1" "$prefix/bin/landfall" run "${@:2}" >log 2>&1 </dev/null; }
 
+# The version of StarPU that the library was built for.
+starpu_mpi_version() { readelf -d "$LIBRARY" | sed -n 's/.*libstarpu-\([0-9.]*\)\.so.*/\1/p'; }
+
 # build_mpi NAME [flags]: a StarPU-MPI program that knows nothing of Landfall, from NAME.c, as ./program.
 build_mpi() {
   [ -f "$LIBRARY" ] || broken "the prefix has no library for StarPU-MPI"
-  compile program mpicc -O1 -g "$here/$1.c" "${@:2}" $(pkg-config --cflags --libs starpumpi-1.3)
+  compile program mpicc -O1 -g "$here/$1.c" "${@:2}" $(pkg-config --cflags --libs "starpumpi-$(starpu_mpi_version)")
 }
 
 # mpi_job PRELOAD RANKS ARGUMENT...: the output goes to ./log. Returns 124 or 137 if it did not end.
