@@ -1,6 +1,7 @@
 #include "launch/takeover/council.hpp"
 
 #include <algorithm>
+#include <csignal>
 
 namespace landfall::launch {
 
@@ -28,6 +29,8 @@ class Council::Log final : public membership::Storage {
     record.entries = encode(entry);
     council_.enter(record, lock);
     add(entry);
+    // The hosts of ranks that come need their votes before the job depends on them.
+    if (entry.kind == membership::Entry::Kind::plan) ::kill(::getpid(), SIGCHLD);
   }
 
  private:
