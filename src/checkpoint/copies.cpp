@@ -63,6 +63,24 @@ void Copies::keep_only(const Label& label) {
     image = next;
   }
   std::erase_if(unfinished_, [&](const auto& image) { return image.first.nonce != label.nonce; });
+  std::erase_if(promised_, [&](const ImageName& name) { return name.nonce != label.nonce; });
+}
+
+void Copies::drop_surplus(const Label& label, std::span<const PartId> parts) {
+  Images dropped;  // As in `replace`.
+  const std::scoped_lock lock(mutex_);
+  for (const PartId part : parts) {
+    if (!promised_.contains({label.nonce, part}))
+      dropped.insert(images_.extract({label.nonce, part}));
+  }
+}
+
+std::uint64_t Copies::promise(const ImageName& name) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = images_.find(name);
+  if (found == images_.end()) return 0;
+  promised_.insert(name);
+  return found->second.size();
 }
 
 void Copies::drop_damaged(const Label& label, Check check) {

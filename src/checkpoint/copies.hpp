@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 #include <span>
 
 #include "checkpoint/group.hpp"
@@ -60,6 +61,10 @@ class Copies {
   void unpack(const Label& label, Check check);
   /// Drops the parts of every other checkpoint.
   void keep_only(const Label& label);
+  /// Drops these parts, but for those that are promised.
+  void drop_surplus(const Label& label, std::span<const PartId> parts);
+  /// Another process is about to count on this one's copy. Returns as `size_of` does.
+  std::uint64_t promise(const ImageName& name);
   /// Drops each part of that checkpoint whose bytes are wrong.
   void drop_damaged(const Label& label, Check check);
   /// Sets how much it may take, now that it has its share.
@@ -86,6 +91,7 @@ class Copies {
   mutable std::mutex mutex_;
   Images images_;
   std::map<ImageName, Unfinished> unfinished_;
+  std::set<ImageName> promised_;
   /// For each checkpoint, since it may not be known yet which one counts.
   std::uint64_t room_bytes_ = 0;
   std::map<std::uint64_t, std::uint64_t> taken_bytes_;  ///< By nonce.

@@ -52,7 +52,10 @@ std::vector<Heir::Mark> Heir::leavers() {
 Inventory Heir::inventory() {
   const std::scoped_lock lock(mutex_);
   Inventory inventory{.saves_in_memory = !members_.empty(), .is_leaving = !is_taking_};
-  for (const auto& [name, image] : copies_->images()) inventory.images.push_back(name);
+  // If only one process goes, the other keeper of each part stays.
+  for (const auto& [name, image] : copies_->images()) {
+    if (doomed_.empty() || copies_->promise(name) > 0) inventory.images.push_back(name);
+  }
   inventory.doomed.assign(doomed_.begin(), doomed_.end());
   return inventory;
 }
@@ -101,8 +104,8 @@ std::string Heir::take(Ask ask, std::span<const std::byte> pieces) {
     const auto piece = wire::load<Piece>(pieces);
     pieces = pieces.subspan(sizeof(Piece));
     if (piece.size > pieces.size()) break;
-    std::uint64_t has = copies_->size_of(piece.name);
-    if (ask == Ask::take) has = copies_->take(piece, pieces.first(piece.size));
+    std::uint64_t has = ask == Ask::take ? copies_->take(piece, pieces.first(piece.size)) : 0;
+    if (ask == Ask::look || has == piece.image_bytes) has = copies_->promise(piece.name);
     pieces = pieces.subspan(piece.size);
     append(answer, has);
     if (has == Copies::refused && piece.offset == 0 && !std::exchange(has_warned_, true)) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <deque>
 #include <numeric>
 #include <set>
 #include <tuple>
@@ -81,6 +82,56 @@ std::pair<Seat, Seat> Stayers::keepers_for(Seat holder, Seat partner) {
   while (seats_.size() > 1 && !(hosts_->has(other) && hosts_->are_apart(one, other)))
     other = next();
   return {seats_[one], seats_[other]};
+}
+
+std::vector<Seat> partners_of_owners(const Hosts& hosts, Seat members,
+                                     std::span<const Holding> parts) {
+  std::vector<std::size_t> room(members);
+  for (const Holding& part : parts) {
+    if (hosts.has(part.owner)) ++room[hosts.partner_of(part.owner)];
+  }
+  std::vector<Seat> partners(parts.size(), Holding::nobody);
+  const auto offer = [&](std::size_t part, Seat seat) {
+    const Seat owner = parts[part].owner;
+    if (!hosts.has(owner) || hosts.has(partners[part]) || !hosts.has(seat) || room[seat] == 0 ||
+        !hosts.are_apart(owner, seat))
+      return;
+    partners[part] = seat;
+    --room[seat];
+  };
+  const auto usual = [&](const Holding& part) {
+    return hosts.has(part.owner) ? hosts.partner_of(part.owner) : Holding::nobody;
+  };
+  for (std::size_t part = 0; part < parts.size(); ++part) {
+    const Seat seat = usual(parts[part]);
+    if (seat == parts[part].first || seat == parts[part].second) offer(part, seat);
+  }
+  for (std::size_t part = 0; part < parts.size(); ++part) {
+    const auto [owner, first, second] = parts[part];
+    offer(part, hosts.has(second) && room[second] > room[first] ? second : first);
+    offer(part, first);
+    offer(part, second);
+  }
+  for (std::size_t part = 0; part < parts.size(); ++part) offer(part, usual(parts[part]));
+
+  // The rest must travel anyway. Only the owner's own host may be left with room.
+  std::deque<Seat> with_room;
+  for (Seat seat = 0; seat < members; ++seat) {
+    if (room[seat] > 0) with_room.push_back(seat);
+  }
+  constexpr std::size_t most_tries = 256;
+  for (std::size_t part = 0; part < parts.size(); ++part) {
+    if (!hosts.has(parts[part].owner)) continue;
+    for (std::size_t tries = std::min(with_room.size(), most_tries);
+         tries > 0 && !hosts.has(partners[part]); --tries) {
+      const Seat seat = with_room.front();
+      with_room.pop_front();
+      offer(part, seat);
+      if (room[seat] > 0) with_room.push_back(seat);
+    }
+    if (!hosts.has(partners[part])) partners[part] = usual(parts[part]);
+  }
+  return partners;
 }
 
 std::vector<Rank> deal(std::span<const Rank> members, PartId parts) {

@@ -59,6 +59,20 @@ class Stayers {
   std::size_t turn_ = 0;
 };
 
+/// One part in a restore.
+struct Holding {
+  static constexpr Seat nobody = UINT32_MAX;
+
+  Seat owner = nobody;   ///< The only member that wants it, if there is just one.
+  Seat first = nobody;   ///< It has a copy.
+  Seat second = nobody;  ///< So has this one, on another host.
+};
+
+/// For each part that has an owner, who keeps its other copy. One that has it already is best, but
+/// gets no more parts than a save would give it.
+std::vector<Seat> partners_of_owners(const Hosts& hosts, Seat members,
+                                     std::span<const Holding> parts);
+
 /// `members` is in rising order.
 std::vector<Rank> deal(std::span<const Rank> members, PartId parts);
 

@@ -113,8 +113,10 @@ Restored Protocol::try_to_restore(const View& view, std::vector<PartId> parts) {
   if (is_last_lost_) parts_.note_asked(parts);
   throw_if(error);
   is_last_settled_ = true;
+  std::ranges::set_union(parts, std::exchange(restored_, {}), std::back_inserter(restored_));
   parts_.note_restored(*group_, last_, parts);
   if (last_.sequence == 0) return {};
+  if (background_ && !is_last_in_folder_) make_up_for_a_write();
   return {.state = Restored::State::saved,
           .step = last_.step,
           .blocks = std::move(blocks),
@@ -153,6 +155,7 @@ std::vector<RestoredBlock> Protocol::read_from_either_level(const std::vector<Pa
 void Protocol::enter(const View& view) {
   written_.reset();
   found_.reset();
+  restored_.clear();
   parts_.begin_view();
   last_ = {};
   is_last_settled_ = false;
@@ -243,9 +246,12 @@ std::vector<RestoredBlock> Protocol::read(const std::vector<PartId>& parts) {
   const auto check = [this] { waiter_.require_view(); };
   if (!is_last_in_folder_) {
     group_->together([&] { copies_->unpack(last_, check); });
-    pairs_ = spread(*group_, *copies_, {.label = last_, .wanted = parts, .last_step = [this] {
-                                          handover_->pass_on_if_leaving(last_);
-                                        }});
+    std::vector<PartId> wanted;
+    std::ranges::set_union(parts, restored_, std::back_inserter(wanted));
+    pairs_ = spread(*group_, *copies_,
+                    {.label = last_, .wanted = wanted, .drops_the_rest = true, .last_step = [this] {
+                       handover_->pass_on_if_leaving(last_);
+                     }});
     handover_->note_keepers(pairs_);
   }
   std::vector<RestoredBlock> blocks;
@@ -415,10 +421,12 @@ Protocol::Outlook Protocol::save_in_memory(Save& save) {
   // A run that has lost its folder must hear of it, so its saves wait for the folder's answer.
   const bool insists = save.to_folder || status.is_refused;
   if (!insists && !outlook.may_job_end) {
+    owes_a_write_ = !status.is_early && outlook.is_change_due;
     if (!status.is_busy && !status.is_early && !outlook.is_change_due)
       background_->start(*group_, plan, std::move(kept));
     return outlook;
   }
+  owes_a_write_ = false;
   const std::optional<Error> outcome = write_and_wait(plan, std::move(kept), insists);
   if (!outcome) return outlook;
   // Ranks that come can only help, so they need not wait for a folder that fails.
@@ -428,6 +436,28 @@ Protocol::Outlook Protocol::save_in_memory(Save& save) {
   log_standing();
   outlook.has_skipped_the_folder = false;
   return outlook;
+}
+
+/// Otherwise a job whose every save answers a notice would never write its folder.
+void Protocol::make_up_for_a_write() {
+  const unsigned owes = std::exchange(owes_a_write_, false) ? 1 : 0;
+  if (group_->reduce(std::vector{owes}, Reduce::max).front() == 0) return;
+  // A member that has restored a part writes it, so they share the work as in a save.
+  const auto members = static_cast<Seat>(group_->view().members().size());
+  KeptParts kept = copies_->parts_of(last_);
+  std::vector<Seat> writers(last_.parts, UINT32_MAX);
+  for (const auto& [part, each] : kept)
+    writers[part] = group_->seat() + (std::ranges::binary_search(restored_, part) ? 0 : members);
+  writers = group_->reduce(std::move(writers), Reduce::min);
+  Plan plan{last_};
+  plan.label.nonce = group_->leaders(new_nonce());
+  for (PartId part = 0; part < last_.parts; ++part) {
+    const Seat writer = writers[part] % members;
+    if (writer == group_->seat()) plan.share.parts.push_back(part);
+    if (writer != group_->seat()) kept.erase(part);
+    if (group_->hosts().partner_of(writer) == group_->seat()) plan.share.checked.push_back(part);
+  }
+  background_->start(*group_, plan, std::move(kept));
 }
 
 /// Gives nothing if the job has become sure to go on first. The write then goes on by itself.
@@ -498,6 +528,7 @@ void Protocol::commit_written() {
 
 void Protocol::adopt(const Label& saved) {
   last_ = saved;
+  restored_.clear();
   is_last_settled_ = true;
   is_last_in_folder_ = !uses_memory();
   loss_in_memory_ = {};

@@ -87,6 +87,7 @@ class Protocol {
   std::optional<Error> write_and_wait(const Plan& plan, KeptParts kept, bool insists);
   bool await_background(bool insists);
   void log_standing();
+  void make_up_for_a_write();
   void keep_on_two_hosts(const Label& label, const Captured& captured,
                          std::span<const Rank> leaving);
   [[noreturn]] void make_way(const Outlook& outlook);
@@ -105,11 +106,13 @@ class Protocol {
   const std::shared_ptr<Copies> copies_;
   std::optional<Group> group_;
   Parts parts_;
-  Pairs pairs_;  ///< As the last save or restore in memory has left them.
+  std::vector<PartId> restored_;  ///< By this member, of the last checkpoint and in this view.
+  Pairs pairs_;                   ///< As the last save or restore in memory has left them.
   bool has_served_ = false;
   Stage stage_ = Stage::outside;
   Label last_{};  ///< The checkpoint that counts. Its sequence is 0 if there is none.
   bool is_last_in_folder_ = false;
+  bool owes_a_write_ = false;  ///< One was due at a save that ended its view.
   /// Why this view's checkpoint comes from the folder, though the log names one in memory.
   Error loss_in_memory_{};
   std::uint64_t logged_sequence_ = 0;  ///< The next save's must be higher, even after that.

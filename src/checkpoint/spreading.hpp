@@ -13,7 +13,9 @@ struct Spreading {
   Label label{};
   /// The checkpoint before, if any. A member is sent no block that it has of that.
   Label last{};
-  std::span<const PartId> wanted{};         ///< By this member, in rising order.
+  std::span<const PartId> wanted{};  ///< By this member, in rising order.
+  /// In a restore, which also drops the copies that are needed no more.
+  bool drops_the_rest = false;
   std::span<const Rank> leaving{};          ///< The members whose copies do not count, likewise.
   std::function<void()> meanwhile = [] {};  ///< Runs while the blocks travel.
   /// Runs once this member has its parts, and before the call returns on any member.

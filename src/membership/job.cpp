@@ -137,6 +137,7 @@ void Job::apply(Entry::Kind kind, const wire::Member& member) {
 
 void Job::commit(std::uint64_t number, const std::string& note) {
   checkpoint_ = {view_.number, number, note};
+  changes_at_commit_ = changes();
   hashes_of_notes_[{view_.number, number}] = std::hash<std::string>()(note);
   if (hashes_of_notes_.size() <= remembered_commits) return;
   // Each view's highest number stays.

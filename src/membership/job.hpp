@@ -131,6 +131,8 @@ class Job {
   /// Whether none of its members has been retired or replaced, and no plan has been applied.
   [[nodiscard]] bool is_view_whole() const { return view_.endings == endings_ && !is_view_spent_; }
   [[nodiscard]] const std::optional<Checkpoint>& checkpoint() const { return checkpoint_; }
+  /// The count of `changes` at that commit.
+  [[nodiscard]] std::uint64_t changes_at_commit() const { return changes_at_commit_; }
   /// Whether that view has committed this number or a higher one.
   [[nodiscard]] bool has_committed(std::uint64_t view, std::uint64_t number) const;
   /// Whether that view has lately committed this number with another note.
@@ -180,6 +182,7 @@ class Job {
   std::vector<Change> changes_;
   ViewStart view_;
   std::optional<Checkpoint> checkpoint_;
+  std::uint64_t changes_at_commit_ = 0;
   /// By view and number.
   std::map<std::pair<std::uint64_t, std::uint64_t>, std::size_t> hashes_of_notes_;
   Plan plan_;

@@ -89,6 +89,16 @@ std::map<std::uint64_t, int> count_copies(Job& job) {
   return counts;
 }
 
+TEST(Recoveries, LeaveTwoCopiesOfEachPart) {
+  Job job(8, CheckpointOptions());
+  job.start_and_save(10);
+  for (Rank rank = 0; rank < 6; ++rank) {
+    job.lose(rank);
+    job.expect_to_resume_from(10);
+    EXPECT_THAT(count_copies(job), ElementsAre(Pair(0, 2), Pair(1, 2), Pair(2, 2), Pair(3, 2)));
+  }
+}
+
 /// Ranks 1 and 3 keep each other's copies.
 TEST(Drain, CopiesALastingStateBeforeTheProgramHasNotice) {
   Draining drain(4);
@@ -316,6 +326,17 @@ TEST(Drain, LetsALateSuccessorInOnlyAtASave) {
   drain.bring_back_at_a_save(2, 12);
   drain.job.expect_to_resume_from(12);
   EXPECT_THAT(drain.members(), ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(DrainWithBothLevels, WritesItsSaveInTheNextViewIfTheFolderIsDue) {
+  options_.folder_every = std::chrono::milliseconds(1);
+  Draining drain(5, options_);
+  drain.give_notice({0});
+  drain.save_and_change(11);
+  drain.expect_to_leave({0});
+  drain.job.expect_to_resume_from(11);
+  ASSERT_TRUE(eventually([&] { return drain.job.members.at(1).step_in_folder() == 11; }));
+  Job(2, options_).expect_to_resume_from(11);
 }
 
 TEST(Drain, PassesAPlainCommitBy) {

@@ -89,6 +89,17 @@ TEST(Copies, AnImageFromTwoLeaversTakesRoomOnce) {
   EXPECT_TRUE(std::ranges::equal(std::as_bytes(std::span(whole)), bytes));
 }
 
+TEST(Copies, OneThatALeaverCountsOnIsNoSurplus) {
+  checkpoint::Copies copies;
+  const checkpoint::Label label{.sequence = 1, .nonce = 7, .parts = 2};
+  const auto part = std::make_shared<checkpoint::KeptPart>(std::vector<checkpoint::BlockEntry>());
+  copies.add(label, {{0, part}, {1, part}});
+  EXPECT_GT(copies.promise({7, 1}), 0);
+  copies.drop_surplus(label, std::vector<PartId>{0, 1});
+  EXPECT_EQ(copies.promise({7, 0}), 0);
+  EXPECT_GT(copies.size_of({7, 1}), 0);
+}
+
 TEST_F(Leaving, NoWorkerIsNeeded) {
   std::promise<void> release;
   const std::shared_future<void> released = release.get_future();

@@ -32,6 +32,22 @@ TEST(Placement, EqualHostsKeepOneCopyForEachRank) {
   for (Seat seat = 0; seat < sites.size(); ++seat) EXPECT_EQ(++copies[hosts.partner_of(seat)], 1);
 }
 
+TEST(Placement, ARestoreGivesNoMemberMoreSecondCopiesThanASaveWould) {
+  constexpr Seat members = 12;
+  std::vector<Site> sites(members);
+  for (Seat seat = 0; seat < members; ++seat) sites[seat].kernel = seat;
+  const Hosts hosts(sites);
+  // Two members have all the copies.
+  std::vector<Holding> parts;
+  for (Seat part = 0; part < 4 * members; ++part) parts.push_back({part % members, 0, 1});
+  const std::vector<Seat> partners = partners_of_owners(hosts, members, parts);
+  std::map<Seat, unsigned> copies;
+  for (std::size_t part = 0; part < parts.size(); ++part) {
+    EXPECT_TRUE(hosts.are_apart(parts[part].owner, partners[part]));
+    EXPECT_LE(++copies[partners[part]], 4);
+  }
+}
+
 TEST(Placement, TwoInterfacesOfOneMachineAreOneHost) {
   const Hosts hosts(std::vector<Site>{{1, 10}, {2, 20}, {1, 11}, {2, 21}});
   EXPECT_FALSE(hosts.are_apart(0, 2));

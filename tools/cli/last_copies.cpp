@@ -113,11 +113,64 @@ class Census {
   bool is_in_a_folder_ = false;
 };
 
+wire::Letter question_for(const membership::Job& job, const wire::Member& holder) {
+  return {{.session = static_cast<std::uint64_t>(wire::Question::copies),
+           .target_rank = holder.rank,
+           .job_size = job.size(),
+           .purpose = wire::Purpose::status}};
+}
+
+/// Only the program knows where the data of its own commits is. All that can be assumed is what a
+/// checkpoint promises: that it outlives one host.
+std::optional<std::string> object_for_own_commit(bootstrap::RpcLoop& rpc,
+                                                 const membership::Job& job,
+                                                 const membership::Roster& going) {
+  const auto address_of = [](const wire::Member& each) { return each.endpoint.address; };
+  const membership::Roster holders = job.holders();
+  if (going.size() >= holders.size()) return std::nullopt;
+  const bool has_one_host =
+      std::ranges::count(holders, address_of(holders.front()), address_of) == std::ssize(holders);
+  std::set<std::pair<bootstrap::Address, Rank>> hosts;
+  const auto add = [&](const wire::Member& each) {
+    hosts.emplace(address_of(each), has_one_host ? each.rank : 0);
+  };
+  for (const membership::Change& change : job.changes_since(job.changes_at_commit())) {
+    if (!change.gone.is_vacancy() && !job.has_dismissed(change.gone.life)) add(change.gone);
+  }
+  membership::Roster savers = going;
+  std::erase_if(savers, [&](const wire::Member& each) {
+    return !job.holds(each) || !job.is_held_since(each.rank, job.changes_at_commit());
+  });
+  std::ranges::for_each(savers, add);
+  if (hosts.size() <= 1) return std::nullopt;
+
+  // Those that are silent are as good as lost already, and the keeper would soon retire them.
+  std::vector<Rank> running;
+  for (const wire::Member& saver : savers) {
+    rpc.call_member(
+        saver, question_for(job, saver), time_to_deny_death,
+        [&running, saver](const bootstrap::Outcome& call) {
+          if (call.is(wire::Verdict::accepted) && call.message.greeting.sender.life == saver.life)
+            running.push_back(saver.rank);
+        });
+  }
+  rpc.finish_calls();
+  if (running.empty()) return std::nullopt;
+  std::ranges::sort(running);
+  return fmt::format(
+      "nothing was retired, since the job would have lost {} hosts after its commit {}, and {} may "
+      "have the last copies of that data. Retire the ranks of one host at a time, and let the job "
+      "commit in between. If its data is safe elsewhere, end those processes instead",
+      hosts.size(), job.checkpoint().value().number, bootstrap::name_ranks(running));
+}
+
 std::optional<std::string> object_to_retiring(bootstrap::RpcLoop& rpc, const membership::Job& job,
                                               const membership::Roster& going, bool are_dead) {
   const auto& commit = job.checkpoint();
   const auto label = commit ? checkpoint::label_in(commit->note) : std::nullopt;
-  if (!label) return std::nullopt;
+  if (!commit || job.is_past_its_work() || commit->note.starts_with(checkpoint::found_note))
+    return std::nullopt;
+  if (!label) return object_for_own_commit(rpc, job, going);
   Census census(job, *label, going, are_dead);
   if (!census.objection()) return std::nullopt;
 
@@ -126,10 +179,7 @@ std::optional<std::string> object_to_retiring(bootstrap::RpcLoop& rpc, const mem
       const bool may_relay = rank != holder.rank && job.is_held(rank) && !census.is_going(rank);
       return may_relay ? std::optional(job.roster()[rank]) : std::nullopt;
     };
-    wire::Letter question{{.session = static_cast<std::uint64_t>(wire::Question::copies),
-                           .target_rank = holder.rank,
-                           .job_size = job.size(),
-                           .purpose = wire::Purpose::status}};
+    wire::Letter question = question_for(job, holder);
     question.enclose(census.doomed());
     rpc.call_member(
         holder, std::move(question),
