@@ -114,6 +114,15 @@ TEST_F(HostAgents, ShowWhyAHostCannotBeReached) {
   EXPECT_THAT(lines_of(errors()), Contains("[0] no route").Times(1));
 }
 
+/// As a jump host does when too many logins come at once.
+TEST_F(HostAgents, AreStartedAgainIfALoginIsDropped) {
+  std::ofstream(file("hosts")) << "a\nb\nc\n";
+  set_rule(R"([ $1 != a ] && mkdir "$WORK/$1" 2>/dev/null && exit 255
+              [ $1 = c ] && mkdir "$WORK/again" 2>/dev/null && exit 255)");
+  EXPECT_EQ(run(on_hosts({"--", "sh", "-c", "echo $HOST $LANDFALL_RESTARTED"})), 0) << errors();
+  EXPECT_THAT(output(), UnorderedElementsAre("[0] a", "[1] b", "[2] c"));
+}
+
 TEST_F(HostAgents, PassOnSignalsAndLeaveNothingBehindALauncherThatIsKilled) {
   for (const int signal : {SIGTERM, SIGKILL}) {
     std::filesystem::remove(file("pids"));  // Their numbers may be given out again.

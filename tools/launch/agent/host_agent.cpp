@@ -40,6 +40,7 @@ int Agent::run() {
     // It counts only time in which it runs, so that a pause of its whole host ends nothing.
     const auto since = std::min<Clock::duration>(Clock::now() - looked_at_, pulse_period);
     silence_ += since;
+    unled_for_ += since;
     looked_at_ = Clock::now();
     if (const std::shared_ptr<Carrier> carrier = link_.carrier()) {
       const auto take_if_present = [&](const Message& message) {
@@ -105,9 +106,8 @@ void Agent::obey(const Message& order) {
   } else if (order.kind == Kind::copy) {
     copy_.take(order);
   } else {
-    // In a lasting job, a supervisor that has been replaced can still give a welcome.
-    if (order.kind == Kind::start && !std::exchange(has_had_a_rank_, true) && succession_)
-      mark_ = succeed_earlier_agent(setup_);
+    if (order.kind == Kind::start && !std::exchange(has_had_a_rank_, true) && succession_ && !mark_)
+      mark_ = mark_the_place(setup_, /*ends_the_earlier=*/true);
     const bool is_restart = order.kind == Kind::start && order.process > 1;
     const bool is_sigterm = order.kind == Kind::signal && order.number == SIGTERM;
     if (setup_.is_task && (is_restart || is_sigterm) && !is_leaving_)

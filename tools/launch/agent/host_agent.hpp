@@ -14,10 +14,10 @@
 
 namespace landfall::launch {
 
-/// Tells this boot of the host from all others.
-std::string own_boot();
-/// Ends any earlier agent of this place. The result marks this one for the next.
-os::Descriptor succeed_earlier_agent(const AgentSetup& setup);
+/// Tells this boot of the host, or of its container, from all others.
+std::string own_boot(const AgentSetup& setup);
+/// The result marks this agent for the next of its place. It is empty if an earlier one stays.
+os::Descriptor mark_the_place(const AgentSetup& setup, bool ends_the_earlier);
 
 /// See launch/agent/agent.hpp. Its methods are in four files: for its loop, its link, its part in a
 /// lasting job and its signals.
@@ -80,10 +80,13 @@ class Agent {
 
   void pass_on(int number);
   void leave(int number);
+  [[nodiscard]] bool hears_the_supervisor() const;
+  [[nodiscard]] bool lacks_a_lifeline() const;
   /// After an outage, TCP may take as long again to send anything on an old connection.
   void keep_in_touch();
   /// The job may have gone on without its first host.
   void search_for_the_office(Succession& succession);
+  void use_call(os::Descriptor socket);
   void end_call(bootstrap::Outcome& outcome, bool was_closed);
   [[nodiscard]] Clock::duration patience() const;
   [[noreturn]] void give_up(const char* reason) const;
@@ -97,6 +100,8 @@ class Agent {
   bootstrap::Resolver resolver_;
   bootstrap::Interfaces interfaces_;
   Link link_;
+  /// An idle connection, whose orderly end shows that the process at either end has gone.
+  std::optional<Carrier> lifeline_;
   os::Descriptor mark_;
   FolderCopy copy_{setup_};
   HostRanks ranks_{setup_, link_, poller_};  // They go before the link, whose end says so.
@@ -107,7 +112,9 @@ class Agent {
   Clock::time_point looked_at_ = began_at_;
   Clock::time_point next_pulse_{};
   Clock::time_point next_call_{};
+  Clock::time_point next_lifeline_{};
   Clock::duration silence_{};
+  Clock::duration unled_for_{};     ///< By a supervisor that half of a lasting job follows.
   std::weak_ptr<bool> is_calling_;  ///< The call's handler has it.
   bool has_called_ = false;
   bool is_welcome_ = false;

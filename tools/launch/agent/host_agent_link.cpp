@@ -18,6 +18,8 @@ using namespace std::chrono_literals;
 /// TCP makes its first two attempts to connect within this time.
 constexpr auto time_for_a_call = 2s;
 constexpr auto pause_between_calls = 250ms;
+/// Some launchers can never be called.
+constexpr auto longest_pause_for_a_lifeline = 30s;
 /// One that cannot call the supervisor by then is started again, with a carrier of its own.
 constexpr auto time_to_call_from_a_tree = 10s;
 /// By then an agent that has gone from its place is no longer heard there.
@@ -27,7 +29,7 @@ constexpr auto time_to_take_a_place = 2 * longest_lull;
 
 /// An earlier agent of this place may be here still, stopped or unaware of its loss, and its ranks
 /// would hold their ports. The socket's name is in no folder, and goes with its process.
-os::Descriptor succeed_earlier_agent(const AgentSetup& setup) {
+os::Descriptor mark_the_place(const AgentSetup& setup, bool ends_the_earlier) {
   sockaddr_un address{.sun_family = AF_UNIX, .sun_path = {}};
   fmt::format_to(&address.sun_path[1], "landfall-agent-{:016x}-{}", setup.launch, setup.place);
   const auto* const name = reinterpret_cast<const sockaddr*>(&address);
@@ -35,6 +37,7 @@ os::Descriptor succeed_earlier_agent(const AgentSetup& setup) {
     os::Descriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     if (::bind(socket.get(), name, sizeof address) == 0 && ::listen(socket.get(), 1) == 0)
       return socket;
+    if (!ends_the_earlier) break;
     ucred earlier{};
     socklen_t length = sizeof earlier;
     if (::connect(socket.get(), name, sizeof address) == 0 &&
@@ -77,6 +80,7 @@ void Agent::take(const Message& message) {
   if (succession_ && message.kind == Kind::pulse && message.number != 0) {
     Calendar::follow(message.number);
     succession_->note_led();
+    unled_for_ = {};
     copy_.note_pulse();
   }
   if (succession_ && (message.kind == Kind::welcome || message.kind == Kind::office)) {
@@ -88,16 +92,31 @@ void Agent::take(const Message& message) {
   is_welcome_in_term_ = true;
   if (std::exchange(is_welcome_, true)) return;
   hello_.launch = setup_.launch = message.number;
-  if (!succession_) mark_ = succeed_earlier_agent(setup_);
+  unled_for_ = {};
+  // In a lasting job, a supervisor that has been replaced can still give a welcome.
+  mark_ = mark_the_place(setup_, /*ends_the_earlier=*/!succession_);
+}
+
+bool Agent::hears_the_supervisor() const { return link_.is_open() && silence_ < longest_lull; }
+
+bool Agent::lacks_a_lifeline() const {
+  return is_welcome_in_term_ && (!lifeline_ || lifeline_->is_closed());
 }
 
 void Agent::keep_in_touch() {
   // After an outage, the supervisor gives the last hosts their time again.
-  if (silence_ > patience() && (silence_ > 2 * patience() || !ranks_.may_keep_copies()))
-    give_up("does not answer");
+  const Clock::duration waited = succession_ && is_welcome_ ? unled_for_ : silence_;
+  if (waited > patience() && (waited > 2 * patience() || !ranks_.may_keep_copies())) {
+    if (!hears_the_supervisor()) give_up("does not answer");
+    throw std::runtime_error(
+        "the supervisor hears under half of the job, and only a majority goes on; if the rest has "
+        "ended, start a new run, which resumes from the checkpoint folder if there is one");
+  }
+  if (lifeline_) lifeline_->work([](const Message&) {});
   if (succession_ && std::exchange(must_search_, false)) search_for_the_office(*succession_);
-  const bool is_heard = link_.is_open() && silence_ < longest_lull;
-  if (is_heard || !is_calling_.expired() || Clock::now() < next_call_) return;
+  const bool is_due = hears_the_supervisor() ? lacks_a_lifeline() && Clock::now() >= next_lifeline_
+                                             : Clock::now() >= next_call_;
+  if (!is_due || !is_calling_.expired()) return;
   bootstrap::Endpoints endpoints;
   for (const std::string& host : setup_.supervisor) {
     const bootstrap::Listing listing = resolver_.look_up(host);
@@ -115,24 +134,36 @@ void Agent::keep_in_touch() {
       });
 }
 
+void Agent::use_call(os::Descriptor socket) {
+  has_called_ = true;
+  const bool is_for_a_lifeline = hears_the_supervisor() && lacks_a_lifeline();
+  if (lacks_a_lifeline()) lifeline_.reset();  // Its end has proved nothing.
+  next_lifeline_ = is_for_a_lifeline ? Clock::now() + pause_between_calls : Clock::time_point{};
+  if (!is_for_a_lifeline) return greet(std::make_shared<Carrier>(std::move(socket)));
+  lifeline_.emplace(std::move(socket)).watch(poller_);
+  lifeline_->use_as_a_lifeline();
+  lifeline_->send({.kind = Kind::lifeline, .rank = setup_.place, .number = hello_.life});
+}
+
 void Agent::end_call(bootstrap::Outcome& outcome, bool was_closed) {
-  if (outcome.socket) {
-    has_called_ = true;
-    return greet(std::make_shared<Carrier>(std::move(*outcome.socket)));
-  }
+  if (outcome.socket) return use_call(std::move(*outcome.socket));
   next_call_ = Clock::now() + pause_between_calls;
+  next_lifeline_ = next_call_ + std::min<Clock::duration>(Clock::now() - began_at_,
+                                                          longest_pause_for_a_lifeline);
   problem_ = outcome.problem;
   const bool is_foreign = outcome.result == bootstrap::Result::foreign;
   if (is_foreign && !is_welcome_ && !link_.is_open() && silence_ > longest_lull)
     give_up("does not take this agent");
-  const bool is_refused = is_foreign || !outcome.refusals.empty();
+  // A closed carrier and a refused call may both be a firewall's work.
+  const bool has_gone =
+      was_closed && (is_foreign || (lifeline_ && lifeline_->has_ended_in_order()));
   if (succession_ && has_voters()) {
-    if (is_refused && !link_.is_open()) succession_->note_gone();
+    if (has_gone) succession_->note_gone();
     return;
   }
-  // A refusal alone may be a firewall's. And some launchers cannot be called at all.
   must_search_ = succession_ && !is_welcome_ && setup_.attempt == 0;
-  if (was_closed && (is_refused || !has_called_) && supervisor() == nullptr && !must_search_)
+  // Where the launcher cannot be called, no other carrier could come.
+  if ((has_gone || (was_closed && !has_called_)) && supervisor() == nullptr && !must_search_)
     give_up("has gone");
 }
 

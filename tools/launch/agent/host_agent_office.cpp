@@ -52,6 +52,7 @@ void Agent::follow_the_term(const Succession& succession) {
   if (earlier == hello_.term || earlier == 0) return;
   if (link_.carrier()) link_.carrier()->close();
   link_ = {};
+  lifeline_.reset();
   if (setup_.has_wrapper()) errands_.clear();  // The next supervisor does not know of them.
   is_welcome_in_term_ = false;
   if (notice_ends_at_) send_farewell(Kind::notice);

@@ -1,14 +1,21 @@
 #include <csignal>
 #include <fstream>
 
+#include "bootstrap/text.hpp"
 #include "launch/agent/host_agent.hpp"
+#include "launch/process/system.hpp"
 
 namespace landfall::launch {
 
-std::string own_boot() {
+/// A container has its machine's boot id, but a first process of its own. A wrapper may make a new
+/// container for each agent.
+std::string own_boot(const AgentSetup& setup) {
   std::string id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
-  return id.empty() ? "unknown" : id;
+  const std::string first = setup.has_wrapper() ? "" : contents_of("/proc/1/stat");
+  const auto fields = bootstrap::split(std::string_view(first).substr(first.rfind(')') + 1), ' ');
+  constexpr std::size_t start_time = 20;
+  return id + '+' + std::string(fields.size() > start_time ? fields[start_time] : "");
 }
 
 void Agent::take_signals(Clock::duration duration) {
@@ -23,7 +30,7 @@ void Agent::handle_signal(int number) {
   if (number == SIGCHLD || number == SIGTSTP || (number == SIGHUP && setup_.attempt > 0)) return;
   if (supervisor() != nullptr && (number == SIGUSR1 || number == SIGUSR2))
     return void(::kill(supervisor()->pid(), number));
-  if (number == SIGTERM) doomed_boot_ = own_boot();
+  if (number == SIGTERM) doomed_boot_ = own_boot(setup_);
   if (number == SIGTERM && !is_leaving_ && !notice_ends_at_ && ranks_.may_be_drained()) {
     notice_ends_at_ = Clock::now() + time_to_drain_itself;
     ranks_.hold_sigterm();

@@ -24,10 +24,12 @@ void serve_launcher() {
   const AgentSetup setup = receive_setup(*carrier);
   if (setup.errand == AgentSetup::Errand::none) return;
   if (setup.errand != AgentSetup::Errand::run_ranks) return attend_to_detached(setup, *carrier);
-  if (!setup.doomed_boot.empty() && setup.doomed_boot == own_boot()) {
+  if (!setup.doomed_boot.empty() && setup.doomed_boot == own_boot(setup)) {
     std::fputs("landfall: this host has been told to end, and has not rebooted since\n", stderr);
     std::_Exit(no_connection);  // As for a host that is down, which is tried again.
   }
+  if (setup.is_on_trial && !mark_the_place(setup, /*ends_the_earlier=*/false))
+    std::_Exit(no_connection);
   checked(::chdir(setup.folder.c_str()), ("enter the working folder " + setup.folder).c_str());
   Agent(setup, setup.is_direct ? carrier : nullptr).run();
 }

@@ -41,6 +41,8 @@ struct AgentSetup {
   std::uint64_t launch = 0;   ///< 0 if the supervisor is yet to name it.
   /// The agent does not start if its host is still in this boot, in which another has had SIGTERM.
   std::string doomed_boot;
+  /// The place's last agent may still run. Then this one exits, and leaves that alone.
+  bool is_on_trial = false;
   /// Whether its standard streams lead to the supervisor.
   bool is_direct = false;
   /// A task of Slurm has one rank at a time, which shares its input and gets the same signals.

@@ -19,7 +19,7 @@ using Kind = Message::Kind;
 
 constexpr auto tick = 50ms;
 constexpr auto time_for_a_hello = 10s;
-constexpr auto pause_between_tries = 5s;
+constexpr auto step_of_kept_silence = 5s;
 
 Message refusal(std::string why) { return {.kind = Kind::refusal, .text = std::move(why)}; }
 
@@ -62,10 +62,11 @@ void Agents::serve(const std::stop_token& stop) {
         callers_.emplace(next_key_++, Caller{carrier});
       });
   Clock::time_point looked_at = Clock::now();
-  for (Clock::time_point next_pulse; !stop.stop_requested();) {
+  while (!stop.stop_requested()) {
     rpc.wait(looked_at + tick, poller_.signal());
     const std::scoped_lock lock(mutex_);
     for (const std::uint64_t key : poller_.take()) {
+      if (key < seats_.size()) read_trial(static_cast<Place>(key));
       if (key < seats_.size()) read_start(static_cast<Place>(key));
       if (const auto caller = callers_.find(key); caller != callers_.end())
         read_caller(caller->second);
@@ -74,19 +75,29 @@ void Agents::serve(const std::stop_token& stop) {
     if (now < looked_at + tick) continue;
     // A pause of this process condemns no host.
     const auto since = std::min<Clock::duration>(now - std::exchange(looked_at, now), pulse_period);
-    look_for_an_outages_end();
+    look_for_an_outage(since);
     for (Place place = 0; place < seats_.size(); ++place) look_at(place, since);
     for (Observer* const observer : observers_) observer->on_tick(since);
-    if (now < next_pulse) continue;
-    next_pulse = now + pulse_period;
-    for (Seat& seat : seats_) seat.link.send_pulse(is_followed_ ? Calendar::reading() : 0);
+    if (now < next_pulse_) continue;
+    next_pulse_ = now + pulse_period;
+    for (Seat& seat : seats_) send_pulse(seat);
     std::erase_if(callers_, [&](const auto& entry) {
       const Caller& caller = entry.second;
       if (!caller.place)
         return caller.carrier->is_closed() || now > caller.since + time_for_a_hello;
-      return seats_[*caller.place].link.carrier() != caller.carrier;
+      const Seat& seat = seats_[*caller.place];
+      return seat.link.carrier() != caller.carrier && seat.lifeline != caller.carrier;
     });
   }
+}
+
+void Agents::send_pulse(Seat& seat) const {
+  seat.link.send_pulse(is_followed_ ? Calendar::reading() : 0);
+}
+
+/// The agents' time runs out until they hear of it.
+void Agents::set_followed(bool is_followed) {
+  if (std::exchange(is_followed_, is_followed) != is_followed) next_pulse_ = {};
 }
 
 Place Agents::add_place(const std::string& name, const std::optional<std::string>& login) {
@@ -111,43 +122,10 @@ void Agents::open_link(Place place) {
   if (status_) send(place, {.kind = Kind::over, .number = static_cast<std::uint64_t>(*status_)});
 }
 
-void Agents::summon(Place place, bool may_reboot) {
-  Seat& seat = seats_[place];
-  if (seat.has_link) return;
-  if (may_reboot) seat.next_try = pause_between_tries;
-  const Place family = plan_.fan_out == 0 ? 0 : place / plan_.fan_out;
-  // Only the first attempt goes through the parent, which may be lost by the time of a later one.
-  if (starts_agent_in(place) && family > 0 && seat.attempt == 0 && !added_.contains(place) &&
-      seats_[family - 1].has_link) {
-    seat.parent = family - 1;
-    send(family - 1, {Kind::start_agent, place, ++seat.attempt});
-  } else if (starts_agent_in(place)) {
-    start_from_here(place);
-  }
-  open_link(place);
-}
-
-void Agents::start_from_here(Place place) {
-  AgentSetup own = setup();
-  own.place = place;
-  own.attempt = ++seats_[place].attempt;
-  own.is_direct = true;
-  const auto doom = dooms_.find(place);
-  if (doom != dooms_.end() && Calendar::now() < doom->second.until)
-    own.doomed_boot = doom->second.boot;
-  seats_[place].start = std::make_unique<RemoteStart>(own, poller_, place, plan_.registry);
-}
-
-void Agents::try_from_here(Place place) try {
-  seats_[place].parent.reset();
-  if (!status_) start_from_here(place);
-} catch (const std::system_error& error) {
-  give_up(place, {no_connection}, error.what());
-}
-
 void Agents::send(Place place, const Message& message) {
   Seat& seat = seats_[place];
   if (!seat.has_link) return;
+  seat.is_going |= message.kind == Kind::release;
   constexpr std::array orders{Kind::start,  Kind::kill,        Kind::signal,
                               Kind::berths, Kind::start_agent, Kind::release};
   const bool is_held = plan_.term > 0 && std::ranges::count(orders, message.kind) > 0;
@@ -170,7 +148,10 @@ void Agents::recall(const Notebook& kept) {
     KeptSeat seat;
     kept.get(page_of("seat", place), seat);
     seats_[place].attempt = seat.attempt;
+    seats_[place].has_served = plan_.term > 1;
     if (seat.life == 0) continue;
+    seats_[place].silence = std::chrono::seconds(seat.silent_seconds);
+    seats_[place].is_going = seat.is_going != 0;
     seats_[place].hello = {.life = seat.life, .port = seat.port};
     open_link(place);
   }
@@ -182,8 +163,11 @@ void Agents::remember(Notebook& notebook) {
   for (Place place = 0; place < seats_.size(); ++place) {
     Seat& seat = seats_[place];
     const Hello hello = seat.hello.value_or(Hello{});
+    const auto steps = seat.hello ? (seat.silence - seat.shared_silence) / step_of_kept_silence : 0;
     notebook.put(page_of("seat", place),
-                 KeptSeat{hello.life, seat.attempt, static_cast<std::uint32_t>(hello.port)});
+                 KeptSeat{hello.life, seat.attempt, static_cast<std::uint32_t>(hello.port),
+                          static_cast<std::uint32_t>(steps * step_of_kept_silence / 1s),
+                          seat.is_going ? 1U : 0U});
     seat.releasable = seat.hello ? seat.held.size() : 0;
   }
 }
@@ -206,12 +190,6 @@ void Agents::await_confirmations() {
   }
 }
 
-void Agents::dismiss_all(const std::string& why) {
-  for (const Seat& seat : seats_) {
-    if (seat.link.carrier()) seat.link.carrier()->send(refusal(why));
-  }
-}
-
 void Agents::send_to_all(const Message& message) {
   for (Place place = 0; place < seats_.size(); ++place) send(place, message);
 }
@@ -219,8 +197,9 @@ void Agents::send_to_all(const Message& message) {
 void Agents::give_up(Place place, const Exit& exit, const std::string& cause) {
   Seat& seat = seats_[place];
   if (seat.link.carrier()) seat.link.carrier()->close();
-  seat = {.attempt = seat.attempt,
-          .heard_bytes = seat.heard_bytes,
+  seat = {.heard_bytes = seat.heard_bytes,
+          .attempt = seat.attempt,
+          .has_served = seat.has_served,
           .has_stayed_away = !seat.hello && seat.silence >= time_to_come_};
   for (Seat& child : seats_) {
     if (child.hello && child.parent == place) child.parent.reset();
@@ -229,26 +208,21 @@ void Agents::give_up(Place place, const Exit& exit, const std::string& cause) {
   handlers_.on_loss(place, exit, cause);
 }
 
-void Agents::read_start(Place place) {
-  if (!seats_[place].start) return;
-  const std::shared_ptr<Carrier> carrier = seats_[place].start->carrier();
-  const auto on_message = [&](const Message& message) {
-    // One that was held up may come after the agent has called instead.
-    if (message.kind != Kind::hello) return take(place, carrier, message);
-    if (!is_present(place)) take_hello(carrier, message);
-  };
-  note_heard(place, carrier,
-             seats_[place].start->work({on_message, std::bind_front(handlers_.on_text, place, 0),
-                                        std::bind_front(handlers_.on_text, place, 1)}));
-}
-
 void Agents::read_caller(Caller& caller) {
   const std::size_t bytes = caller.carrier->work([&](const Message& message) {
     if (caller.place) return take(*caller.place, caller.carrier, message);
+    if (message.kind == Kind::lifeline) return take_lifeline(caller, message);
     if (message.kind != Kind::hello) return handlers_.on_request(*caller.carrier, message);
     caller.place = take_hello(caller.carrier, message);
   });
   if (caller.place) note_heard(*caller.place, caller.carrier, bytes);
+}
+
+void Agents::take_lifeline(Caller& caller, const Message& message) {
+  if (message.rank >= seats_.size() || life_of(message.rank) != message.number) return;
+  caller.place = message.rank;
+  caller.carrier->use_as_a_lifeline();
+  seats_[message.rank].lifeline = caller.carrier;
 }
 
 std::optional<Message> Agents::objection_to(const Hello& hello) const {
@@ -264,7 +238,8 @@ std::optional<Message> Agents::objection_to(const Hello& hello) const {
     return Message{.kind = Kind::office, .text = wire::pack(office())};
   const Seat& seat = seats_[hello.place];
   if (seat.hello && seat.hello->life == hello.life) return std::nullopt;
-  const bool is_summoned = is_awaited(hello.place) && hello.attempt == seat.attempt;
+  const bool is_summoned = (is_awaited(hello.place) && hello.attempt == seat.attempt) ||
+                           (seat.trial && hello.attempt == seat.attempt + 1);
   if (hello.was_welcomed != 0 || (starts_agent_in(hello.place) && !is_summoned))
     return refusal("the job has gone on without this agent");
   if (seat.link.is_open() && seat.silence < longest_lull)
@@ -281,16 +256,24 @@ std::optional<Place> Agents::take_hello(const std::shared_ptr<Carrier>& carrier,
     return std::nullopt;
   }
   Seat& seat = seats_[hello.place];
-  if (seat.hello && seat.hello->life != hello.life)
+  if (seat.hello && seat.hello->life != hello.life) {
+    std::unique_ptr<RemoteStart> trial = std::move(seat.trial);
     give_up(hello.place, {no_connection}, "a new agent has taken its place");
+    seat.attempt = hello.attempt;
+    seat.start = std::move(trial);
+  }
   if (seat.hello && seat.hello->carriers > hello.carriers) return std::nullopt;
-  has_any_come_ = true;
+  if (seat.lifeline && seat.lifeline->is_closed()) seat.lifeline.reset();
   seat.hello = hello;
+  seat.has_served = true;
+  seat.is_summoned = false;
   seat.closed_for = {};
   open_link(hello.place);
   carrier->send({.kind = Kind::welcome, .number = setup().launch, .text = wire::pack(office())});
   const bool is_new = !has_arrived(hello.place);
+  if (is_new) last_came_at_ = Clock::now();
   seat.link.attach(carrier);
+  send_pulse(seat);
   if (!is_new || plan_.term == 0) return hello.place;
   for (Observer* const observer : observers_) observer->on_arrival(hello.place, hello);
   ::kill(::getpid(), SIGCHLD);  // Its orders wait for the supervisor's next look.
@@ -300,6 +283,7 @@ std::optional<Place> Agents::take_hello(const std::shared_ptr<Carrier>& carrier,
 void Agents::take(Place place, const std::shared_ptr<Carrier>& carrier, const Message& message) {
   Link& link = seats_[place].link;
   if (link.carrier() != carrier || !link.accept(message)) return;
+  seats_[place].is_going |= message.kind == Kind::leaving;
   for (Observer* const observer : observers_) observer->on_message(place, message);
   if (message.kind != Kind::unreached && message.kind != Kind::said)
     return handlers_.on_message(place, message);
@@ -319,46 +303,54 @@ void Agents::note_heard(Place place, const std::shared_ptr<Carrier>& carrier, st
   if (seat.link.owes_a_confirmation()) seat.link.send_pulse();
 }
 
+Agents::Standing Agents::standing_of(Place place) const {
+  if (!seats_[place].has_link) return Standing::gone;
+  return has_arrived(place) && silence_of(place) < longest_lull ? Standing::heard
+                                                                : Standing::unknown;
+}
+
 /// A silence that most hosts have shared says nothing of the last to come back, whose ranks may
-/// have the last copies of a checkpoint. So their time begins anew, once.
-void Agents::look_for_an_outages_end() {
+/// have the last copies of a checkpoint. So it does not count, once it has ended.
+void Agents::look_for_an_outage(Clock::duration since_last_look) {
   int silent_over_heard = 0;
   for (Place place = 0; place < seats_.size(); ++place) {
     if (is_present(place)) silent_over_heard += is_heard(place) ? -1 : 1;
   }
-  if (!std::exchange(are_most_silent_, silent_over_heard > 0) || are_most_silent_) return;
+  if (silent_over_heard > 0) outage_ = outage_.value_or(longest_lull) + since_last_look;
+  if (silent_over_heard > 0 || !outage_) return;
   const Clock::duration patience = std::chrono::seconds(setup().patience);
-  for (Seat& seat : seats_) seat.shared_silence = std::min(seat.silence, patience);
+  for (Seat& seat : seats_)
+    seat.shared_silence = std::min({seat.shared_silence + *outage_, seat.silence, patience});
+  outage_.reset();
+}
+
+/// A closed carrier may be a firewall's work, so it counts only if the agent was to end anyway: it
+/// is going, or cannot call and so ends with its ssh. The lifeline's end may be a proxy's, and an
+/// agent that lives would then call.
+bool Agents::has_proved_its_end(const Seat& seat) {
+  if (!seat.link.carrier() || seat.closed_for <= time_to_call_again) return false;
+  if (seat.is_going) return true;
+  if (seat.lifeline) return seat.lifeline->has_ended_in_order();
+  return seat.start && seat.link.carrier() == seat.start->carrier();
+}
+
+/// A supervisor that half do not follow could settle nothing, and its agents' time runs out.
+bool Agents::has_been_silent_too_long(const Seat& seat) const {
+  const std::chrono::seconds patience(setup().patience);
+  return seat.silence - seat.shared_silence > patience && outage_.value_or(patience) >= patience &&
+         (is_followed_ || plan_.term == 0);
 }
 
 void Agents::look_at(Place place, Clock::duration since_last_look) {
   Seat& seat = seats_[place];
   if (!seat.has_link) return;
   seat.silence += since_last_look;
-  if (has_arrived(place) && !seat.link.is_open()) seat.closed_for += since_last_look;
+  if (!seat.link.is_open()) seat.closed_for += since_last_look;
   if (status_) return;
-  if (is_present(place)) {
-    if (seat.closed_for > time_to_call_again) return give_up(place, {no_connection}, "it has gone");
-    if (seat.silence - seat.shared_silence > std::chrono::seconds(setup().patience))
-      give_up(place, {no_connection}, "it does not answer");
-  } else if (seat.parent) {
-    if (!seats_[*seat.parent].has_link) try_from_here(place);
-  } else if (!seat.start) {
-    if (const std::optional<Exit> exit = step_ ? step_->wait_for({}) : std::nullopt)
-      return give_up(place, exit->ok() ? Exit{no_connection} : *exit, "srun " + exit->describe());
-    if (step_ && !has_any_come_) seat.silence = {};  // It may wait for its nodes.
-    if (seat.silence > time_to_come_) give_up(place, {no_connection}, "it has not called");
-  } else if (const std::optional<Exit> exit = seat.start->process().wait_for({})) {
-    read_start(place);
-    if (is_present(place)) return;
-    if (seat.next_try && exit->code == no_connection && seat.silence < time_to_come_) {
-      if (seat.silence < *seat.next_try) return;
-      seat.next_try = seat.silence + pause_between_tries;
-      return try_from_here(place);
-    }
-    give_up(place, exit->ok() ? Exit{no_connection} : *exit,
-            "the command that was to start it " + exit->describe());
-  }
+  if (!is_present(place)) return look_at_start(place);
+  if (has_proved_its_end(seat)) return give_up(place, {no_connection}, "it has gone");
+  if (has_been_silent_too_long(seat)) return give_up(place, {no_connection}, "it does not answer");
+  look_at_trial(place);
 }
 
 }  // namespace landfall::launch

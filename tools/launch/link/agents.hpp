@@ -28,11 +28,28 @@ class Agents {
     virtual void on_tick(Clock::duration since_last) = 0;
   };
 
+  /// What is known of a place's agent. See docs/internals/agents.md.
+  enum class Standing : std::uint8_t {
+    heard,
+    unknown,  ///< It is silent or awaited, which is no reason to end or to spend anything.
+    gone,     ///< By proof or after one long silence. Or it has never been summoned.
+  };
+
+  /// For how long a start that fails is repeated.
+  enum class Tries : std::uint8_t {
+    once,      ///< The caller tries again by itself.
+    founding,  ///< As `hiccup`, but the first may go through the tree.
+    hiccup,    ///< Until no agent has come for a few seconds, since other hosts may do instead.
+    reboot,    ///< For as long as a `join` waits.
+  };
+
   /// What the next supervisor of a lasting job knows of a place.
   struct KeptSeat {
     std::uint64_t life = 0;
     std::uint32_t attempt = 0;
     std::uint32_t port = 0;
+    std::uint32_t silent_seconds = 0;  ///< Rounded down, so that it seldom takes a record.
+    std::uint32_t is_going = 0;
   };
 
   struct Handlers {
@@ -43,6 +60,8 @@ class Agents {
     std::function<void(Place, const Exit&, const std::string& cause)> on_loss;
     /// For a line that the command which starts an agent has printed.
     std::function<void(Place, std::size_t stream, std::string_view line)> on_text;
+    /// Whether ranks wait there, so that a new agent should look for one that is unknown.
+    std::function<bool(Place)> is_needed;
     /// For each message of a caller that is no agent.
     std::function<void(Carrier&, const Message&)> on_request;
   };
@@ -72,9 +91,9 @@ class Agents {
 
   /// For a host that comes later. Its agent is started from here if it has a `login`.
   Place add_place(const std::string& name, const std::optional<std::string>& login);
-  /// Starts an agent there or begins to wait for one, unless it has one. Throws if that fails.
-  /// A host that `may_reboot` is tried again and again, for as long as a `join` would wait.
-  void summon(Place place, bool may_reboot);
+  /// Starts an agent there or begins to wait for one. If it has one that is unknown, a new one
+  /// looks for that. Throws if a start fails at once.
+  void summon(Place place, Tries tries);
   /// Its agent has had SIGTERM, so no other is started there in that boot, until the host should
   /// long have been switched off. One that the user starts is welcome.
   void doom(Place place, const std::string& boot) {
@@ -87,6 +106,8 @@ class Agents {
   void send_to_all(const Message& message);
   void give_up(Place place, const Exit& exit, const std::string& cause);
 
+  [[nodiscard]] Standing standing_of(Place place) const;
+  [[nodiscard]] bool is_heard(Place place) const { return standing_of(place) == Standing::heard; }
   [[nodiscard]] bool is_present(Place place) const { return seats_[place].hello.has_value(); }
   [[nodiscard]] std::uint64_t life_of(Place place) const {
     return seats_[place].hello.value_or(Hello{}).life;
@@ -121,13 +142,9 @@ class Agents {
   [[nodiscard]] bool has_arrived(Place place) const {
     return seats_[place].link.carrier() != nullptr;
   }
-  [[nodiscard]] bool is_heard(Place place) const {
-    return has_arrived(place) && silence_of(place) < longest_lull;
-  }
-  void set_followed(bool is_followed) { is_followed_ = is_followed; }
+  void set_followed(bool is_followed);
   /// For a moment at most. It must not have the mutex.
   void await_confirmations();
-  void dismiss_all(const std::string& why);
 
   /// Tells the agents that the job has ended with this status, and waits until they have gone.
   /// Returns the status, which the failure of a command that started one may change. It is 0 only
@@ -141,19 +158,28 @@ class Agents {
   struct Seat {
     bool has_link = false;
     Link link{};
+    std::shared_ptr<Carrier> lifeline{};
     std::optional<Hello> hello{};  ///< The last, of the agent that is there.
+    bool is_going = false;         ///< It has been released, or told to end.
+    Clock::duration silence{};
+    Clock::duration shared_silence{};  ///< The part of that in which most agents were silent.
+    Clock::duration closed_for{};      ///< Since it last had a carrier.
+    std::uint64_t heard_bytes = 0;
+    std::deque<Message> held{};
+    std::size_t releasable = 0;
+
     std::uint32_t attempt = 0;
     std::optional<Place> parent{};        ///< Whose agent runs the command that starts this one.
     std::optional<Exit> commands_exit{};  ///< By that agent's word, after a goodbye.
     std::unique_ptr<RemoteStart> start{};
-    Clock::duration silence{};
-    Clock::duration shared_silence{};  ///< The part of that until the end of an outage.
-    Clock::duration closed_for{};
-    std::optional<Clock::duration> next_try{};  ///< A silence, if the host may be rebooting.
-    std::uint64_t heard_bytes = 0;
-    bool has_stayed_away = false;  ///< For as long as a `join` waits.
-    std::deque<Message> held{};
-    std::size_t releasable = 0;
+    std::unique_ptr<RemoteStart> trial{};  ///< Of the next agent, while this one is unknown.
+    Tries tries = Tries::once;
+    bool is_summoned = false;  ///< Since the last trial.
+    bool is_pausing = false;   ///< After a start that has failed.
+    std::optional<Clock::time_point> next_try{};
+    std::set<std::string, std::less<>> complaints{};  ///< What its starts have printed so far.
+    bool has_served = false;                          ///< Whether any agent has been there.
+    bool has_stayed_away = false;                     ///< For as long as a `join` waits.
   };
 
   struct Doom {
@@ -179,17 +205,28 @@ class Agents {
   void serve(const std::stop_token& stop);
   void make_room(Place place, const AddedPlace& added);
   void open_link(Place place);
-  void start_from_here(Place place);
-  void try_from_here(Place place);
-  void read_start(Place place);
   void read_caller(Caller& caller);
   /// Returns the place, if the agent has it from now on.
   std::optional<Place> take_hello(const std::shared_ptr<Carrier>& carrier, const Message& message);
   [[nodiscard]] std::optional<Message> objection_to(const Hello& hello) const;
   void take(Place place, const std::shared_ptr<Carrier>& carrier, const Message& message);
   void note_heard(Place place, const std::shared_ptr<Carrier>& carrier, std::size_t bytes);
-  void look_for_an_outages_end();
+  void take_lifeline(Caller& caller, const Message& message);
+  void send_pulse(Seat& seat) const;
+  void look_for_an_outage(Clock::duration since_last_look);
+  [[nodiscard]] static bool has_proved_its_end(const Seat& seat);
+  [[nodiscard]] bool has_been_silent_too_long(const Seat& seat) const;
   void look_at(Place place, Clock::duration since_last_look);
+
+  // In agents_starts.cpp.
+  std::unique_ptr<RemoteStart> next_start(Place place, bool is_on_trial);
+  void start_from_here(Place place);
+  void try_from_here(Place place);
+  void read_start(Place place);
+  void read_trial(Place place);
+  [[nodiscard]] bool may_repeat(const Seat& seat, const Exit& exit) const;
+  void look_at_start(Place place);
+  void look_at_trial(Place place);
 
   // In agents_ending.cpp.
   struct Conclusion;
@@ -213,9 +250,10 @@ class Agents {
   std::map<std::uint64_t, Caller> callers_;  ///< Their keys follow those of the places.
   std::uint64_t next_key_ = std::uint64_t{1} << 32;
   std::optional<Process> step_;
-  bool has_any_come_ = false;
+  std::optional<Clock::time_point> last_came_at_;
   bool is_any_lost_ = false;
-  bool are_most_silent_ = false;
+  std::optional<Clock::duration> outage_;  ///< For how long most agents have been silent.
+  Clock::time_point next_pulse_{};
   Clock::duration time_to_come_;
   std::optional<int> status_;
   std::jthread thread_;

@@ -2,6 +2,8 @@
 
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
@@ -88,6 +90,16 @@ void Carrier::watch(const Poller& poller, std::uint64_t key) const {
   if (output_) poller.add(output_.get(), key);
 }
 
+void Carrier::use_as_a_lifeline() const {
+  const int yes = 1;
+  const int idle_seconds = 30;
+  const linger in_order{};
+  ::setsockopt(input_.get(), SOL_SOCKET, SO_LINGER, &in_order, sizeof in_order);
+  // Firewalls forget a connection that has been silent for some minutes.
+  ::setsockopt(input_.get(), SOL_SOCKET, SO_KEEPALIVE, &yes, sizeof yes);
+  ::setsockopt(input_.get(), IPPROTO_TCP, TCP_KEEPIDLE, &idle_seconds, sizeof idle_seconds);
+}
+
 void Carrier::send(const Message& message) {
   if (is_closed()) return;
   unsent_ += line_of(message, author_);
@@ -102,6 +114,7 @@ void Carrier::write() {
     ssize_t count = ::send(file, rest.data(), rest.size(), MSG_NOSIGNAL);
     if (count < 0 && errno == ENOTSOCK) count = ::write(file, rest.data(), rest.size());
     if (count < 0 && errno == EAGAIN) break;
+    has_failed_ |= count < 0;
     rest.remove_prefix(count < 0 ? rest.size() : count);
   }
   unsent_.erase(0, unsent_.size() - rest.size());
@@ -121,6 +134,7 @@ std::size_t Carrier::work(const std::function<void(const Message&)>& on_message,
       total += count;
       received_.append(bytes.data(), count);
     } else {
+      has_read_the_end_ = count == 0;
       close();
       if (end > 0) received_ += '\n';
     }

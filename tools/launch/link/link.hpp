@@ -22,6 +22,7 @@ struct Message {
     ready,     ///< An agent that ssh has started waits for `setup`, and no terminal would echo it.
     setup,     ///< The text is an `AgentSetup`.
     hello,     ///< The text is a `Hello`. The link goes on over this carrier.
+    lifeline,  ///< Of the agent in the place `rank` whose life is `number`. Nothing follows it.
     welcome,   ///< `number` names the launch, and the text is an `Office`.
     office,    ///< The same text, for an agent that has yet to follow that term.
     question,  ///< The text is a `Question` to an agent, or its `Answer`.
@@ -112,6 +113,8 @@ class Carrier {
   static std::string line_of(const Message& message, std::uint64_t author = 0);
 
   void watch(const Poller& poller, std::uint64_t key = 0) const;
+  /// For a TCP connection that is to stay idle, and to end in order with this process.
+  void use_as_a_lifeline() const;
   void send(const Message& message);
   /// Writes what waits, and reads what has come. Returns how many bytes that was.
   std::size_t work(const std::function<void(const Message&)>& on_message,
@@ -119,6 +122,9 @@ class Carrier {
   [[nodiscard]] bool has_unsent() const { return !unsent_.empty(); }
   void close();
   [[nodiscard]] bool is_closed() const { return !input_; }
+  /// Whether the other end has closed it, and nothing on the way has reset it. A process that
+  /// ends with unread bytes resets it too, so only an idle connection is sure to show this.
+  [[nodiscard]] bool has_ended_in_order() const { return has_read_the_end_ && !has_failed_; }
 
  private:
   void write();
@@ -128,6 +134,8 @@ class Carrier {
   std::uint64_t author_;  ///< Marks what this end has sent.
   std::string received_;
   std::string unsent_;
+  bool has_read_the_end_ = false;
+  bool has_failed_ = false;  ///< A write has used up the error.
 };
 
 /// Delivers each message once and in order, over one carrier after another.

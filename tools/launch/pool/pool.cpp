@@ -189,7 +189,7 @@ void Pool::tend_hosts(const Scene& scene) {
       const std::uint64_t last_life = std::exchange(absence.lives[berth.place], life);
       absence.has_lost_its_agent |=
           presence == Presence::absent || (last_life != 0 && life != last_life);
-      if (presence != Presence::absent || !is_time) continue;
+      if (!is_time || (presence != Presence::absent && presence != Presence::going)) continue;
       ranks_.summon(berth.place);
       absence.note_try(scene.now);
     }
@@ -230,7 +230,14 @@ std::vector<Rank> Pool::tend_successors(const Scene& scene) {
     const bool is_wanted = is_of_this_stage && scene.job() != nullptr && !state_.is_closing &&
                            (before.is_vacancy() || scene.leavers.contains(rank)) &&
                            !ranks_.is_draining(ranks_.host_of_successor(rank));
-    if (has_failed || !is_wanted) withdraw(rank, scene, has_failed);
+    // The plan should not be applied for a successor that may be dead, unless the rank must go
+    // anyway and has no other spare. A short silence is not held against the host.
+    const auto leaver = scene.leavers.find(rank);
+    const bool is_in_doubt = ranks_.is_successor_silent(rank) &&
+                             (leaver == scene.leavers.end() || !leaver->second->is_forced ||
+                              std::ranges::any_of(ranks_.spares().ready(),
+                                                  std::bind_front(&RemoteRanks::is_fit, &ranks_)));
+    if (has_failed || is_in_doubt || !is_wanted) withdraw(rank, scene, has_failed);
   }
   return come;
 }

@@ -172,7 +172,7 @@ void RemoteRanks::take_racks(const std::vector<HostSlot>& slots) {
 void RemoteRanks::summon(Place place) {
   const std::scoped_lock lock(agents_.mutex());
   try {
-    if (agents_.starts_agent_in(place)) agents_.summon(place, /*may_reboot=*/false);
+    if (agents_.starts_agent_in(place)) agents_.summon(place, Tries::once);
   } catch (const std::system_error& error) {
     hosts_[place].problem = error.what();
   }
@@ -287,7 +287,7 @@ std::optional<std::string> RemoteRanks::move(Rank rank, bool is_host_lost) {
   hosts_[state.berth.place].running.erase(rank);
   free_berth(state, is_host_lost);
   state.berth = *spare;
-  state.has_berth = true;
+  state.has_berth = state.has_moved = true;
   relist(rank);
   return spare->slot.host;
 }
@@ -305,7 +305,7 @@ bool RemoteRanks::start_successor(Rank rank) {
   Host& host = hosts_[spare->place];
   if (host.running.empty()) host.label = fmt::format("[{}] ", rank);
   try {
-    agents_.summon(spare->place, /*may_reboot=*/false);
+    agents_.summon(spare->place, Tries::hiccup);
     send_start(rank, successor);
   } catch (const std::system_error&) {
     successor.ending = {rank, {no_connection}, Ending::Cause::host_lost};
@@ -330,8 +330,11 @@ bool RemoteRanks::take_for_successor(Place place, const Message& message) {
 bool RemoteRanks::has_lost_successor(Rank rank) {
   const std::scoped_lock lock(agents_.mutex());
   const State& successor = successors_.at(rank);
-  const Presence now = presence(successor.berth.place);
-  return successor.ending || successor.stop || now == Presence::silent || now == Presence::going;
+  return successor.ending || successor.stop || presence(successor.berth.place) == Presence::going;
+}
+
+bool RemoteRanks::is_successor_silent(Rank rank) {
+  return presence_of(successors_.at(rank).berth.place) == Presence::silent;
 }
 
 void RemoteRanks::drop_successor(Rank rank) {

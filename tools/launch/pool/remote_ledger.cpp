@@ -35,18 +35,17 @@ void RemoteRanks::recall(const Notebook& kept) {
   for (Rank rank = 0; rank < size(); ++rank) {
     State& state = ranks_[rank];
     if (!kept.get(page_of("rank", rank), state) || state.process == 0 || state.ending) continue;
-    if (!state.is_killed || agents_.is_present(state.berth.place))
-      send_start(rank, /*may_reboot=*/true);
+    if (!state.is_killed || agents_.is_present(state.berth.place)) send_start(rank, Tries::reboot);
     if (state.is_killed) agents_.send(state.berth.place, {Kind::kill, rank, state.process});
   }
   for (const auto& [rank, state] : successors_) {
-    agents_.summon(state.berth.place, /*may_reboot=*/false);
+    agents_.summon(state.berth.place, Tries::hiccup);
     if (!state.ending) send_start(rank, state);
   }
   name_hosts();
 }
 
-std::vector<Council::Stake> RemoteRanks::remember(Notebook& notebook) const {
+std::vector<Council::Stake> RemoteRanks::remember(Notebook& notebook) {
   spares_.remember(notebook);
   notebook.put("successors", successors_);
   notebook.put("resumes", resumes_);
@@ -65,8 +64,11 @@ std::vector<Council::Stake> RemoteRanks::remember(Notebook& notebook) const {
   for (const Place place : unprintable_) stakes.at(place).is_going |= may_one_print;
   if (stays_in_office_) stakes[agents_.setup().place].is_going = false;
   for (Rank rank = 0; rank < size(); ++rank) {
-    notebook.put(page_of("rank", rank), ranks_[rank]);
-    stakes[ranks_[rank].berth.place].ranks += ranks_[rank].is_killed ? 0 : 1;
+    State& state = ranks_[rank];
+    const Place place = state.berth.place;
+    state.is_held_up &= agents_.is_present(place) && !agents_.is_heard(place);
+    notebook.put(page_of("rank", rank), state);
+    stakes[place].ranks += state.is_killed || state.is_held_up ? 0 : 1;
   }
   return stakes;
 }

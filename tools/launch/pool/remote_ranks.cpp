@@ -24,11 +24,13 @@ RemoteRanks::RemoteRanks(Agents::Plan plan, const std::vector<Berth>& berths,
                          std::vector<Berth> spares, Rank size)
     : spares_(std::move(spares)),
       hosts_(plan.places),
-      agents_(std::move(plan), {.on_link = std::bind_front(&RemoteRanks::begin_link, this),
-                                .on_message = std::bind_front(&RemoteRanks::take, this),
-                                .on_loss = std::bind_front(&RemoteRanks::lose, this),
-                                .on_text = std::bind_front(&RemoteRanks::take_text, this),
-                                .on_request = std::ref(on_request)}) {
+      agents_(std::move(plan),
+              {.on_link = std::bind_front(&RemoteRanks::begin_link, this),
+               .on_message = std::bind_front(&RemoteRanks::take, this),
+               .on_loss = std::bind_front(&RemoteRanks::lose, this),
+               .on_text = std::bind_front(&RemoteRanks::take_text, this),
+               .is_needed = [this](Place at) { return !hosts_[at].running.empty(); },
+               .on_request = std::ref(on_request)}) {
   for (const Berth& berth : berths) ranks_.push_back({berth});
   const State vacant{.berth = {{bootstrap::vacant_host}}, .is_killed = true, .has_berth = false};
   ranks_.resize(std::max<std::size_t>(size, berths.size()), vacant);
@@ -80,21 +82,26 @@ void RemoteRanks::restart(Rank rank) {
   State& state = ranks_.at(rank);
   const Place place = state.berth.place;
   Host& host = hosts_[place];
-  const bool may_reboot = host.is_leaving || host.has_notice;
-  if (may_reboot && agents_.is_present(place))
+  const bool is_going = host.is_leaving || host.has_notice;
+  if (is_going && agents_.is_present(place))
     agents_.give_up(place, {no_connection}, "it has been told to end");
-  agents_.summon(place, may_reboot);
+  // A rank goes back to a host without an agent only for lack of any other.
+  const bool is_last_resort = is_going || (!state.has_moved && state.resumes == resumes_);
+  Tries tries = is_last_resort ? Tries::reboot : Tries::hiccup;
+  if (state.last_process == 0) tries = Tries::founding;
+  agents_.summon(place, tries);
   const std::uint32_t next = state.last_process + 1;
   state = {.berth = state.berth, .process = next, .resumes = resumes_, .last_process = next};
   state.heard_at_start = agents_.heard_from(place);
-  send_start(rank, may_reboot);
+  state.is_held_up = agents_.is_present(place) && !agents_.is_heard(place);
+  send_start(rank, tries);
 }
 
-void RemoteRanks::send_start(Rank rank, bool may_reboot) {
+void RemoteRanks::send_start(Rank rank, Tries tries) {
   const State& state = ranks_[rank];
   Host& host = hosts_[state.berth.place];
   if (host.running.empty()) host.label = fmt::format("[{}] ", rank);
-  agents_.summon(state.berth.place, may_reboot);
+  agents_.summon(state.berth.place, tries);
   host.running.insert(rank);
   send_start(rank, state);
 }
@@ -122,7 +129,7 @@ std::optional<Ending> RemoteRanks::ending_of(Rank rank) {
 std::optional<std::chrono::milliseconds> RemoteRanks::stop_of(Rank rank) {
   const std::scoped_lock lock(agents_.mutex());
   const State& state = ranks_[rank];
-  return agents_.silence_of(state.berth.place) < longest_lull ? state.stop : std::nullopt;
+  return agents_.is_heard(state.berth.place) ? state.stop : std::nullopt;
 }
 
 void RemoteRanks::kill(Rank rank) {

@@ -115,11 +115,14 @@ class RemoteRanks final : public Ranks {
     return successors_.at(rank).berth.slot.host;
   }
   bool has_lost_successor(Rank rank);
+  bool is_successor_silent(Rank rank);
   void drop_successor(Rank rank);
   /// It becomes the present process, in place of one that has ended or been killed.
   void adopt_successor(Rank rank);
 
  private:
+  using Tries = Agents::Tries;
+
   struct State {
     Berth berth;
     std::uint32_t process = 0;  ///< Counts them.
@@ -133,10 +136,13 @@ class RemoteRanks final : public Ranks {
     /// dropped.
     std::uint32_t last_process = 0;
     std::uint64_t heard_at_start = 0;  ///< See `Agents::heard_from`.
+    /// Its agent has not been heard since before the order to start, so it gives that no vote.
+    bool is_held_up = false;
+    bool has_moved = false;  ///< Since its last start.
 
     static auto fields(auto& m) {
       return std::tie(m.berth, m.process, m.ending, m.resumes, m.is_killed, m.has_berth,
-                      m.is_successor, m.last_process);
+                      m.is_successor, m.last_process, m.is_held_up);
     }
   };
 
@@ -155,10 +161,10 @@ class RemoteRanks final : public Ranks {
   };
 
   void recall(const Notebook& kept);
-  std::vector<Council::Stake> remember(Notebook& notebook) const;
+  std::vector<Council::Stake> remember(Notebook& notebook);
   bool may_finish(const membership::Job& stage);
   void begin_link(Place place);
-  void send_start(Rank rank, bool may_reboot);
+  void send_start(Rank rank, Tries tries);
   void send_start(Rank rank, const State& state);
   void take_text(Place place, std::size_t stream, std::string_view line);
   void for_each_berth(absl::FunctionRef<void(const Berth&)> visit) const;

@@ -177,7 +177,7 @@ void Council::on_message(Place place, const Message& message) {
   news_.notify_all();
 }
 
-void Council::on_tick(Clock::duration since_last) {
+void Council::on_tick(Clock::duration /*since_last*/) {
   // Those that are slow or lost must not hold up the rest for long.
   bytes_on_their_way_ /= 2;
   send_more();
@@ -185,12 +185,6 @@ void Council::on_tick(Clock::duration since_last) {
     return vote_of(place, voter, agents_.is_heard(place));
   });
   agents_.set_followed(is_followed_);
-  unfollowed_for_ = is_followed_ || is_closed_ ? 0s : unfollowed_for_ + since_last;
-  if (unfollowed_for_ + longest_lull < std::chrono::seconds(agents_.setup().patience)) return;
-  agents_.dismiss_all(
-      "this host hears under half of the job, and only a majority goes on; if the rest has ended, "
-      "start a new run, which resumes from the checkpoint folder if there is one");
-  std::_Exit(no_connection);
 }
 
 }  // namespace landfall::launch

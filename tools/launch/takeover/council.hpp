@@ -69,7 +69,6 @@ class Council final : public Agents::Observer {
   std::set<Place> behind_;  ///< They may lack records.
   std::map<Position, std::vector<Message>> messages_after_;
   std::size_t bytes_on_their_way_ = 0;
-  Clock::duration unfollowed_for_{};
   std::atomic<bool> is_followed_ = false;
   std::atomic<bool> is_closed_ = false;
 };
