@@ -24,6 +24,21 @@ arrived, that `write` had returned, that a deputy would catch up, or that `srun`
   Deputies are now chosen at each arrival, and not before all agents have come.
 - With pieces of 1 MiB on links of 8 Mbit/s, a drain once held saves up for over 6 s on crowded
   cores. The ledger's records wait behind a piece, so pieces of a backlog are now sized by time.
+- A leaving deputy gave up its vote at once, and so never heard of the next supervisor. With
+  `--restart` alone, it was also given up after 2 s. Both lost output after five notices at once.
 
-**What stays open.** Output that passes a filter of the rank's own, or another launcher, cannot be
-followed. To refuse `finish` there would break every `solver | tee`.
+**Cost.** Three alternating runs, on four cores of a host with a load of about 90, so they are rough.
+
+| | 0.6 | With the rule |
+|---|---|---|
+| A detached job on four hosts prints 200 MiB, and `attach` reads it | 5.4, 5.2 and 4.9 s | 6.9, 7.0 and 4.9 s |
+| A local job of four ranks saves once and finishes | 244, 244 and 152 ms | 318, 229 and 170 ms |
+
+**What stays open.** A host that is lost takes along the lines that its agent has not sent, even of
+steps that were saved. To prevent that, each save would have to wait for the output. But saves must go on while nobody reads
+it, and the lines are then only on their host. Nor can the launcher tell afterwards whether there
+were any, so it would have to fail every job that loses a host.
+
+Output that passes a filter of the rank's own, or another launcher, cannot be
+followed. To refuse `finish` there would break every `solver | tee`, and a filter may hold its
+buffer until the rank exits, which comes after `finish`.

@@ -8,8 +8,9 @@ were released.
 
 **Fix.** New deputies are chosen when the drain begins. It ends once two hosts that stay have all,
 or fails at its deadline. An agent that has had SIGTERM stays until it is dismissed, for 25 s at
-most. It keeps its vote meanwhile, or it would not hear of the next supervisor.
+most. It keeps its vote meanwhile, or it would not hear of the next supervisor. A restart on
+its host is put off too, since that gives the agent up.
 
-**Test.** output/drain_takes_no_output_along.sh and output/notices_take_no_output_along.sh.
+**Test.** output/drain_takes_no_output_along.sh, and the two others of that ending.
 
 **Cost.** A drain takes as long as the copying.

@@ -6,7 +6,8 @@ with_tellers <<'END'
 make_disks(9)
 keepers, others = [0, 8, 4, 2, 6], [1, 3, 5, 7]
 Path("hosts").write_text("".join(f"{address(host)} slots={1 + host % 2}\n" for host in range(9)))
-detach("--min-ranks 2")
+restarts = "RESTARTS" in os.environ
+detach("--restart" if restarts else "--min-ranks 2")
 print_in_each_step(300)
 need(within(30, lambda: os.path.getsize("disk0/run/output") > 4e6), "too little output")
 print_in_each_step(0)
@@ -15,8 +16,9 @@ for host in others:
 agents = {host: int(sh(f"ps -o ppid= {solver}")) for host in keepers for solver in pids(host) if read(f"/proc/{solver}/comm") == "teller\n"}
 sh(f"kill -s TERM {' '.join(map(str, agents.values()))}")
 need(within(20, lambda: not any(Path(f"/proc/{process_of(rank)}").exists() for rank in (0, 3, 6, 9, 12))), "the ranks have not left")
-power_off(0)
-for host in keepers[1:]:
+if not restarts:
+    power_off(keepers.pop(0))
+for host in keepers:
     if not within(20, lambda: not Path(f"/proc/{agents[host]}/cwd").exists()):
         bug(f"the agent of host {host} has not been dismissed")
     power_off(host)

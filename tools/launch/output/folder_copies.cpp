@@ -94,7 +94,8 @@ bool FolderCopies::needs_deputies() {
   bool is_pressed = bytes > most_bytes_without_deputies;
   for (Place place = 0; is_pressed && place < agents_.places(); ++place)
     is_pressed = !agents_.is_awaited(place);
-  return needs_deputies_ = is_pressed || has_joined_();
+  // The join may wait for a restart, and that for a leaving agent's lines.
+  return needs_deputies_ = is_pressed || (bytes > 0 && !leaving_.empty()) || has_joined_();
 }
 
 void FolderCopies::choose_deputies() {

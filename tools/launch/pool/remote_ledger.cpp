@@ -23,6 +23,7 @@ Council& RemoteRanks::take_over(Ledger ledger) {
 void RemoteRanks::recall(const Notebook& kept) {
   spares_.recall(kept);
   kept.get("resumes", resumes_);
+  kept.get("put off", put_off_);
   kept.get("unprintable", unprintable_);
   std::erase(unprintable_, agents_.setup().place);
   for (Rank rank = 0; rank < size(); ++rank) {
@@ -49,6 +50,7 @@ std::vector<Council::Stake> RemoteRanks::remember(Notebook& notebook) {
   spares_.remember(notebook);
   notebook.put("successors", successors_);
   notebook.put("resumes", resumes_);
+  notebook.put("put off", put_off_);
   notebook.put("unprintable", unprintable_);
   output_.remember(notebook);
   for (const auto& [rank, line] : relisted_) notebook.put(page_of("berth", rank), line);

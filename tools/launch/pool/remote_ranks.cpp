@@ -78,6 +78,7 @@ std::vector<HostSlot> RemoteRanks::slots() const {
 }
 
 void RemoteRanks::restart(Rank rank) {
+  if (puts_off_restart(rank)) return;
   const std::scoped_lock lock(agents_.mutex());
   State& state = ranks_.at(rank);
   const Place place = state.berth.place;
@@ -113,6 +114,7 @@ void RemoteRanks::send_start(Rank rank, const State& state) {
 }
 
 std::optional<Ending> RemoteRanks::ending_of(Rank rank) {
+  if (put_off_.contains(rank)) return restart_if_due(rank);
   const std::scoped_lock lock(agents_.mutex());
   // A restart gives up a leaving agent, which should first report the ends of its other ranks.
   // And it may have to hand over, or to resign.
@@ -141,6 +143,7 @@ void RemoteRanks::kill(Rank rank) {
 void RemoteRanks::pass_on(int signal_number, bool ends_the_job) {
   const std::scoped_lock lock(agents_.mutex());
   agents_.send_to_all({.kind = Kind::signal, .number = static_cast<std::uint64_t>(signal_number)});
+  if (ends_the_job) end_those_put_off(signal_number);
   for (Place place = 0; ends_the_job && place < hosts_.size(); ++place) {
     Host& host = hosts_[place];
     // After SIGKILL, a host is waited for only as long as it has output to bring.

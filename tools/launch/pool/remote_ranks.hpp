@@ -181,10 +181,16 @@ class RemoteRanks final : public Ranks {
   void take_end(Place place, const Message& message);
   void lose(Place place, const Exit& exit, const std::string& cause);
   void end(const Ending& ending);
+  // In put_off_restarts.cpp.
+  bool puts_off_restart(Rank rank);
+  std::optional<Ending> restart_if_due(Rank rank);
+  void end_those_put_off(int signal_number);
 
   std::vector<State> ranks_;
   std::map<Rank, State> successors_;
   std::map<Rank, wire::Work> work_;
+  /// For each restart that waits, the life of the agent that has yet to go.
+  std::map<Rank, std::uint64_t> put_off_;
   Spares spares_;
   std::set<std::string> draining_;
   std::map<std::string, std::set<Place>> places_;  ///< By host.
