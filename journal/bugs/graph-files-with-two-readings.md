@@ -23,3 +23,10 @@ reader guessed and warned, and nobody reads a warning among 512 ranks' output.
 
 **Test.** `GraphFile.ARowWithTwoReadingsIsRefusedAmongShortRows`, `CommasForThousandsAmongShortRowsNeverChangeTheGraph`,
 `NothingThatLooksLikeATaskOrAnInputIsSkipped`, `ParseHosts.RefusesAnEmptyCellOfSlots` and `ReadsNumbersAsGraphsDo`.
+
+## What no reader can mend
+
+A file whose other rows are whole can still have `1,0,5,64,500` for 64,500 bytes, if it has a task 500. That file is, byte for byte, the
+right way to write a task of 64 bytes with that input, and stored graphs must go on opening. So a reader that refused it would refuse a correct
+file, and it has nothing else to go by. The same holds for an input that has spilt into a named column of a row no wider than its header: it
+is a valid row whose note is a number. Both stay in the known issues. `launcher/grouped_bytes_read_as_an_input` shows the first.
