@@ -47,7 +47,8 @@ class LANDFALL_API Node : public Channel {
   /// - A send that is still unconfirmed once the node has closed, even with a callback.
   /// - A pending collective, commit or save, or a pending receive with no callback.
   /// - A failure whose callback is still queued a second later. For a receive, get or publish, only
-  ///   `too_large`, `invalid_argument`, `no_room`, or `peer_lost` outside a view count.
+  ///   `too_large`, `invalid_argument`, `no_room`, or `peer_lost` outside a view count. So does
+  ///   `peer_left` there, for a receive that the program has not cancelled or closed its node on.
   /// - A failure in a `Pending` that was never awaited, or in a result of `close` that nobody
   ///   looked at. A cast to `void` is no look.
   ~Node();

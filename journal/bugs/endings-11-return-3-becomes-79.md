@@ -11,6 +11,8 @@ only after that.
 `EndsTheProcessWhenTheNodeIsDestroyed` ends with 0, which is a false success. As it is, the job
 fails either way.
 
+It was [weighed again](../traps-that-stay.md) once the launcher read more of a rank's notes.
+
 **Test.** tests/faults/endings/return_3_becomes_79.sh.
 
 **Cost.** Such a rank is not restarted.

@@ -38,6 +38,7 @@ class Core : public std::enable_shared_from_this<Core> {
 
   /// It allocates nothing, since a node may be destroyed by the unwinding from a std::bad_alloc.
   void close();
+  [[nodiscard]] bool is_closing() const { return closing_; }
   /// `work` may block and use the node. It may be run more than once, and must not throw.
   void before_leaving(Function<void()> work);
   /// Runs that work, as `close` does first. The control thread cannot wait for it, and skips it.

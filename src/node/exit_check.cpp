@@ -34,6 +34,7 @@ struct Listed {
   std::weak_ptr<Core> core;
   std::shared_ptr<UnheardFailures> unheard;  ///< Callbacks may be queued after the core is gone.
   Rank rank;
+  bool was_open = false;  ///< When the process began to exit.
 };
 
 struct Cores {
@@ -129,7 +130,7 @@ bool print(const UnheardFailures::Tally& failures, Rank rank) {
 }
 
 bool print_untold(const Listed& node) {
-  const auto [count, latest, receives] = node.unheard->untold();
+  const auto [count, latest, receives] = node.unheard->untold(node.was_open);
   if (count == 0) return false;
   std::fprintf(stderr,
                "landfall[%u]: this process fails, since it exited before a callback or co_await "
@@ -139,7 +140,9 @@ bool print_untold(const Listed& node) {
 }
 
 void await_callbacks(const std::vector<Listed>& nodes) {
-  const auto has_untold = [](const Listed& node) { return node.unheard->untold().count > 0; };
+  const auto has_untold = [](const Listed& node) {
+    return node.unheard->untold(node.was_open).count > 0;
+  };
   for (int waited_ms = 0; waited_ms < longest_wait_for_callbacks_ms; ++waited_ms) {
     if (std::ranges::none_of(nodes, has_untold) && !are_others_reporting()) return;
     std::this_thread::sleep_for(1ms);
@@ -164,13 +167,17 @@ void end_nodes(std::uint8_t status) {
     }
     return;
   }
+  std::vector<Listed> nodes = listed_nodes();
+  for (Listed& node : nodes) {
+    const std::shared_ptr<Core> core = node.core.lock();
+    node.was_open = core && !core->is_closing();
+  }
   // All stop before any leaves, or one's leaving would have another queue failures.
   std::vector<Core*> closing;
   for (const auto& core : living) {
     if (begin_to_close(*core)) closing.push_back(core.get());
   }
   for (Core* const core : closing) core->close();
-  const std::vector<Listed> nodes = listed_nodes();
   await_callbacks(nodes);
   for (Core* const core : closing)
     core->command([](Engine& engine) { engine.ledger().give_up_work(); });

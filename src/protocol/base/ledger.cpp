@@ -237,6 +237,9 @@ Untold Ledger::untold_of(const Operation& operation) const {
   // Whoever cancels an operation and then walks away has no question left.
   if (is_cancelled && operation.is_named_in_cancel) return {};
   if (!is_transfer(operation.kind)) return {};
+  if (operation.failure->code == ErrorCode::peer_left && !must_be_heard(operation) &&
+      !operation.is_in_collective() && view_of(operation.channel) == 0)
+    return {unheard_, operation.is_named_in_cancel ? nullptr : operation.failure, operation.id};
   return {unheard_, must_be_heard(operation) ? operation.failure : nullptr,
           is_cancelled ? operation.id : 0};
 }

@@ -52,11 +52,11 @@ UnheardFailures::Tally UnheardFailures::take() {
   return all;
 }
 
-UnheardFailures::Tally UnheardFailures::untold() {
+UnheardFailures::Tally UnheardFailures::untold(bool was_open) {
   const std::lock_guard lock(mutex_);
   Tally all = untold_;
   for (const auto& [id, cause] : held_excusables_) {
-    if (cause) merge(all, {1, cause});
+    if (cause && (was_open || cause->code != ErrorCode::peer_left)) merge(all, {1, cause});
   }
   return all;
 }

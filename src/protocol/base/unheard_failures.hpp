@@ -57,8 +57,9 @@ class UnheardFailures {
   /// Those with no callback. The caller must report them. It allocates nothing.
   Tally take();
 
-  /// Those that an `Untold` counts, with the cause of the latest.
-  Tally untold();
+  /// Those that an `Untold` counts, with the cause of the latest. A receive whose source has left
+  /// counts only if the node `was_open` at the exit. A program that closes it gives those up.
+  Tally untold(bool was_open);
 
  private:
   friend class Untold;
