@@ -35,6 +35,7 @@ bool is_gone(const wire::Member& process, const bootstrap::Outcome& call) {
 
 Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSettings& settings)
     : launch_(std::move(launch)),
+      secret_(settings.secret),
       is_launchers_(settings.is_launchers),
       retires_the_crashed_(settings.looks_for_crashes),
       folder_(std::dynamic_pointer_cast<KeptFolder>(storage)),
@@ -79,7 +80,7 @@ bool Keeper::has_a_secret() const {
 }
 
 void Keeper::begin_service() {
-  const wire::Secret secret = secret_of(launch_);
+  const wire::Secret secret = secret_ ? *secret_ : secret_of(launch_);
   if (uses_folder(launch_)) publish_address();
   service_ = std::make_unique<Service>(secret, desk_);
   service_->rpc.serve(listener_, std::bind_front(&Keeper::welcome, this),

@@ -32,6 +32,8 @@ struct KeeperSettings {
   /// Keepers that go on with one such storage have the same, so ranks see only a new address.
   std::uint64_t identity = bootstrap::random_value<std::uint64_t>() | 1;
   bool is_successor = false;  ///< One of those has come before it.
+  /// In place of that which the options lead to, so that it needs no file.
+  std::optional<wire::Secret> secret{};
 };
 
 /// Looks after the log of one launch. It serves the log to the ranks, decides their views, and
@@ -83,6 +85,7 @@ class Keeper {
   void call(const wire::Member& process, bootstrap::CallHandler handler);
 
   Options launch_;
+  std::optional<wire::Secret> secret_;
   bool is_launchers_;
   bool retires_the_crashed_;
   std::shared_ptr<KeptFolder> folder_;  ///< Null if the job has none.

@@ -136,10 +136,12 @@ bootstrap::Endpoints KeeperLine::resolve() {
   if (!must_look && welcome_.may_have_a_successor && sure_at_.port != 0 && tried_first_ == sure_at_)
     return {sure_at_};
   if (must_look && !job_dir_.empty()) read_folder();
-  const auto deadline = Clock::now() + timeout_;
+  const std::vector<HostSlot> places = parse_keeper_places(addresses_);
+  const bool has_no_other_way = places.size() == 1 && !addresses_.ends_with(or_no_keeper);
+  const auto deadline = Clock::now() + (has_no_other_way ? bootstrap::time_for_a_name : timeout_);
   bootstrap::Endpoints endpoints;
   std::string problem;
-  for (const HostSlot& place : parse_keeper_places(addresses_)) {
+  for (const HostSlot& place : places) {
     bootstrap::Listing listing;
     while ((listing = resolver_.look_up(place.host)).is_pending && Clock::now() < deadline &&
            !is_unwanted_())

@@ -38,6 +38,8 @@ class Cluster {
     hosts_[place]->runs_from = std::max(hosts_[place]->runs_from, now_ + time);
   }
   void put_on_side(Place place, int side) { hosts_[place]->side = side; }
+  /// No supervisor can start there.
+  void spoil(Place place) { hosts_[place]->is_spoilt = true; }
   void lose_calls(unsigned percent) { loss_ = percent; }
 
   /// Until so many more records are settled. Returns how long that took, or `limit`.
@@ -68,6 +70,7 @@ class Cluster {
     Election election;
     Clock::time_point runs_from{};
     int side = 0;
+    bool is_spoilt = false;
   };
 
   struct Supervisor {
@@ -115,6 +118,7 @@ class Cluster {
     if (!host.election.take_win()) return;
     const std::uint64_t term = host.election.term();
     EXPECT_TRUE(terms_.insert(term).second) << "two have won the term " << term;
+    if (host.is_spoilt) return host.election.note_own_end(now_);
     Ledger& own = supervisors_.emplace_back(place, host.life, term).ledger;
     own.apply(host.ledger.records_after({}).at(0));
     own.apply(own.opening_of(term));
@@ -139,11 +143,7 @@ class Cluster {
       own.confirmed[host.life] = host.ledger.position();
       heard[place] = voter_of(place);
     }
-    const auto is_in = [&](const auto& test) {
-      return own.ledger.has_half([&](Place place, const Voter& voter) {
-        return test(place, voter) ? Vote::in_favour : Vote::against;
-      });
-    };
+    const auto is_in = [&](const auto& test) { return own.ledger.has_half(test); };
     if (is_in([&](Place place, const Voter& voter) { return heard[place].life == voter.life; })) {
       for (const auto& [place, voter] : heard) {
         if (voter.life != 0) hosts_[place]->election.note_led(now_);
@@ -220,6 +220,18 @@ TEST(Elections, GoOnAgainAndAgainWhileHostsComeBackEmpty) {
     ASSERT_LT(cluster.run(20s, 1), 6s) << "at loss " << loss;
     cluster.boot(lost);
     cluster.run(20s);
+  }
+}
+
+TEST(Elections, PassOverHostsOnWhichNoSupervisorStarts) {
+  for (unsigned seed = 0; seed < 50; ++seed) {
+    Cluster cluster(8, seed);
+    cluster.run(1s);
+    const std::vector<Place> order = in_order(8);
+    cluster.power_off(order[0]);
+    for (const Place i : {1, 2}) cluster.spoil(order[i]);
+    EXPECT_LT(cluster.run(60s, 1), 12s) << "seed " << seed;
+    EXPECT_EQ(cluster.terms(), 3) << "seed " << seed;
   }
 }
 

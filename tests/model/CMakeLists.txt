@@ -95,7 +95,7 @@ endforeach()
 landfall_model_test(takeover holds)
 landfall_model_test(takeover holds FOUNDERS=3)
 landfall_model_test(takeover nobody_takes_over SHOW_TAKEOVER)
-foreach(switch NO_EARLIER TAKER_WINS_TIES ANY_LEDGER OLD_TERMS RESIGNED_VOTE)
+foreach(switch NO_EARLIER TAKER_WINS_TIES ANY_LEDGER OLD_TERMS)
   landfall_model_test(takeover one_history ${switch})
 endforeach()
 

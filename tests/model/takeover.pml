@@ -4,7 +4,8 @@
  * Any message may be late or lost, and any agent may stop acting for a while or for good. That
  * covers pauses, cuts and deaths. A host that reboots is a new agent, so one that is no voter at
  * first. Each record may name any set of voters, all of one weight. The poll before a claim only
- * spares terms, so here any agent may claim at any time.
+ * spares terms, and so does the order of candidates, so here any agent may claim at any time. One
+ * that leaves is dropped by a record like any other, and then stops acting.
  *
  * Switches that remove a rule:
  *   NO_EARLIER      Only the newest voters count.
@@ -12,7 +13,6 @@
  *   ANY_LEDGER      An agent votes for a candidate with an older ledger than its own.
  *   NO_OPENING      A new supervisor's first record may change the voters.
  *   OLD_TERMS       An agent takes records from a supervisor of an earlier term than its own.
- *   RESIGNED_VOTE   An agent votes although it has resigned.
  *   SHOW_TAKEOVER   No rule: it shows that a second supervisor settles a change of voters.
  */
 #include "check.pml"
@@ -34,17 +34,17 @@ hidden byte one_history, nobody_takes_over;
 byte records = 1, term_of[RECORDS + 1], line[RECORDS + 1], voters[RECORDS + 1], earlier[RECORDS + 1];
 byte settled;
 /* Of the agents. `claim` is the term for which one gathers `votes`. */
-byte term[AGENTS], copy[AGENTS], claim[AGENTS], votes[AGENTS], resigned;
+byte term[AGENTS], copy[AGENTS], claim[AGENTS], votes[AGENTS];
 /* Of each term's supervisor. */
 bool sits[TERMS + 1], is_settled[TERMS + 1];
-byte tip[TERMS + 1], have_it[TERMS + 1], left_out[TERMS + 1];
+byte tip[TERMS + 1], have_it[TERMS + 1];
 
 #define count(set) (has(set, 0) + has(set, 1) + has(set, 2))
 #define lead(set, among) (count((set) & (among)) - count(~(set) & (among)))
 #ifdef NO_EARLIER
-#define least_lead(set, r, out) lead(set, voters[r] & ~(out))
+#define least_lead(set, r) lead(set, voters[r])
 #else
-#define least_lead(set, r, out) min(lead(set, voters[r] & ~(out)), lead(set, earlier[r] & ~(out)))
+#define least_lead(set, r) min(lead(set, voters[r]), lead(set, earlier[r]))
 #endif
 /* Records of one term are numbered in their order. */
 #define is_newer(r, s) (term_of[r] > term_of[s] || term_of[r] == term_of[s] && r > s)
@@ -63,11 +63,6 @@ byte tip[TERMS + 1], have_it[TERMS + 1], left_out[TERMS + 1];
 #define follows(agent, t) true
 #else
 #define follows(agent, t) (term[agent] <= t)
-#endif
-#ifdef RESIGNED_VOTE
-#define may_vote(agent) true
-#else
-#define may_vote(agent) !has(resigned, agent)
 #endif
 
 inline add(t, after, new_voters, new_earlier) {
@@ -109,12 +104,12 @@ end:
     if
     :: pick(a, 0, AGENTS - 1); pick(t, 2, TERMS);
        if
-       :: t > term[a] && may_vote(a) -> term[a] = t; claim[a] = t; votes[a] = only(a)
+       :: t > term[a] -> term[a] = t; claim[a] = t; votes[a] = only(a)
        :: else
        fi
     :: pick(a, 0, AGENTS - 1); pick(b, 0, AGENTS - 1);
        if
-       :: claim[a] > term[b] && may_vote(b) && may_have_vote(a, b) ->
+       :: claim[a] > term[b] && may_have_vote(a, b) ->
           move_on(b, claim[a]); votes[a] = votes[a] | only(b)
        :: claim[b] == 0 && is_newer(copy[a], copy[b]) ->  /* It fetches a peer's. */
           copy[b] = copy[a]; move_on(b, term_of[copy[b]])
@@ -122,7 +117,7 @@ end:
        fi
     :: pick(a, 0, AGENTS - 1);
        if
-       :: claim[a] > 0 && least_lead(votes[a], copy[a], 0) >= LEAD_TO_WIN && records <= RECORDS ->
+       :: claim[a] > 0 && least_lead(votes[a], copy[a]) >= LEAD_TO_WIN && records <= RECORDS ->
           t = claim[a]; claim[a] = 0; votes[a] = 0;
           check(one_history, !sits[t]);
           sits[t] = true;
@@ -137,19 +132,16 @@ end:
        if
        :: sits[t] && follows(a, t) ->
           move_on(a, t);
+          claim[a] = 0; votes[a] = 0; copy[a] = tip[t];
           if
-          :: claim[a] = 0; votes[a] = 0; copy[a] = tip[t];
-             if
-             :: !is_settled[t] -> have_it[t] = have_it[t] | only(a)
-             :: else
-             fi
-          :: resigned == 0 -> resigned = only(a); left_out[t] = only(a); claim[a] = 0; votes[a] = 0
+          :: !is_settled[t] -> have_it[t] = have_it[t] | only(a)
+          :: else
           fi
        :: else
        fi
     :: pick(t, 1, TERMS);
        if
-       :: sits[t] && !is_settled[t] && least_lead(have_it[t], tip[t], left_out[t]) >= 0 ->
+       :: sits[t] && !is_settled[t] && least_lead(have_it[t], tip[t]) >= 0 ->
           check(one_history, has(line[tip[t]], settled) || has(line[settled], tip[t]));
 #ifdef SHOW_TAKEOVER
           check(nobody_takes_over, t == 1 || voters[tip[t]] == FOUNDERS);

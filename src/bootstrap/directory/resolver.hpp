@@ -9,6 +9,9 @@
 
 namespace landfall::bootstrap {
 
+/// The C library passes over each silent name server after 5 s, and knows three.
+inline constexpr std::chrono::seconds time_for_a_name{15};
+
 /// The address of a host that needs no name server.
 std::optional<Address> literal_address(const std::string& host);
 

@@ -40,7 +40,8 @@ void barrier(Collectives& all) {
 }
 
 void commit(const View& view, std::uint64_t step) {
-  block_on_success([&](auto then) { view.commit({.number = step}, std::move(then)); });
+  const std::string note(number("NOTE_BYTES"), 'x');
+  block_on_success([&](auto then) { view.commit({step, note}, std::move(then)); });
 }
 
 // The loop of docs/reference/checkpoints.md.

@@ -74,13 +74,8 @@ bool Agent::is_done() const {
   if (leaves_for_ == 0 || !ranks_.is_empty()) return false;
   if (!succession_) return link_.is_all_confirmed() || !is_welcome_;
   if (holds_output()) return false;
-  const auto has_me = [this](const Voters& voters) {
-    return voters.contains(setup_.place) && voters.at(setup_.place).life == hello_.life;
-  };
-  const Ledger& ledger = succession_->ledger();
-  return leaving_for_ > time_to_resign ||
-         (!is_supervisors_parent_ && (link_.is_all_confirmed() || !is_welcome_) &&
-          !has_me(ledger.voters()) && !has_me(ledger.earlier()));
+  return resigning_for_ > time_to_resign || (!is_supervisors_parent_ && !may_have_a_vote() &&
+                                             (link_.is_all_confirmed() || !is_welcome_));
 }
 
 bool Agent::holds_output() const {
@@ -96,11 +91,16 @@ void Agent::obey(const Message& order) {
     if (setup_.attempt > 0) say_goodbye(setup_.is_direct);
   } else if (order.kind == Kind::release) {
     if (!is_leaving_) leave(SIGTERM);
+  } else if (order.kind == Kind::dropped) {
+    is_dropped_ = true;
   } else if (order.kind == Kind::start_agent) {
     start_agent(order.rank, order.process);
   } else if (order.kind == Kind::record) {
     const bool had_voters = has_voters();
     link_.send(succession_.value().take_record(order));
+    const Voters& voters = succession_.value().ledger().voters();
+    has_been_a_voter_ |=
+        voters.contains(setup_.place) && voters.at(setup_.place).life == hello_.life;
     if (!had_voters && has_voters() && setup_.is_detached() && setup_.attempt == 0)
       mark_as_lasting(setup_, true);
   } else if (order.kind == Kind::copy) {

@@ -40,9 +40,8 @@ class Agent {
  private:
   using Kind = Message::Kind;
 
-  /// One that leaves a lasting job stays so long for its vote, or for the ledger to do without
-  /// that.
-  static constexpr std::chrono::seconds time_to_resign{5};
+  /// One that leaves a lasting job votes until it is dropped, which may take an election first.
+  static constexpr std::chrono::seconds time_to_resign{10};
 
   struct Errand {
     Errand(const AgentSetup& setup, const Poller& poller)
@@ -60,9 +59,12 @@ class Agent {
   [[nodiscard]] bool has_voters() const {
     return succession_ && !succession_->ledger().voters().empty();
   }
+  [[nodiscard]] bool may_have_a_vote() const { return has_been_a_voter_ && !is_dropped_; }
   Process* supervisor() { return succession_ ? succession_->supervisor() : nullptr; }
 
   void attend_to(Succession& succession, Clock::duration since);
+  void resign(Clock::duration since);
+  void end_without_a_supervisor();
   /// A link belongs to one term.
   void follow_the_term(const Succession& succession);
   /// It may yet find that the job has failed.
@@ -131,7 +133,11 @@ class Agent {
   bool is_welcome_in_term_ = false;
   bool has_had_a_rank_ = false;
   bool is_supervisors_parent_ = false;
+  bool has_been_a_voter_ = false;
+  bool is_dropped_ = false;
+  bool is_resigning_ = false;
   bool has_resigned_ = false;
+  Clock::duration resigning_for_{};
   bool awaits_its_output_ = true;  ///< Until a second signal.
   Clock::duration leaving_for_{};
   bool must_search_ = false;

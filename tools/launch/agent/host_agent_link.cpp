@@ -8,6 +8,7 @@
 #include "launch/agent/agent.hpp"
 #include "launch/agent/host_agent.hpp"
 #include "launch/base/calendar.hpp"
+#include "launch/base/hosts_text.hpp"
 #include "launch/link/machine.hpp"
 
 namespace landfall::launch {
@@ -55,6 +56,7 @@ void Agent::greet(std::shared_ptr<Carrier> carrier) {
   if (succession_) {
     hello_.position = succession_->ledger().position();
     hello_.port = succession_->port();
+    hello_.address = bootstrap::parse_address(setup_.address).value_or(bootstrap::Address{});
   }
   Message hello{.kind = Kind::hello};
   wire::append(hello.text, wire::bytes_of(hello_));
@@ -146,7 +148,10 @@ void Agent::use_call(os::Descriptor socket) {
 }
 
 void Agent::end_call(bootstrap::Outcome& outcome, bool was_closed) {
-  if (outcome.socket) return use_call(std::move(*outcome.socket));
+  if (outcome.socket) {
+    if (!interfaces_.owns(outcome.remote.address)) setup_.address = as_host(outcome.local.address);
+    return use_call(std::move(*outcome.socket));
+  }
   next_call_ = Clock::now() + pause_between_calls;
   next_lifeline_ = next_call_ + std::min<Clock::duration>(Clock::now() - began_at_,
                                                           longest_pause_for_a_lifeline);

@@ -1,4 +1,6 @@
+#include "bootstrap/directory/private_folder.hpp"
 #include "launch/agent/host_agent.hpp"
+#include "launch/base/printing.hpp"
 #include "launch/link/agents.hpp"
 #include "launch/output/output_folder.hpp"
 
@@ -28,15 +30,35 @@ void Agent::attend_to(Succession& succession, Clock::duration since) {
     link_.attach(nullptr);
     status_ = std::max(exit->code, EXIT_FAILURE);
   }
-  if (leaves_for_ == 0 || is_supervisors_parent_) return;
+  if (succession.has_run_out()) return end_without_a_supervisor();
+  if (leaves_for_ != 0 && !is_supervisors_parent_) resign(since);
+}
+
+void Agent::resign(Clock::duration since) {
   if (ranks_.is_empty()) leaving_for_ += since;
   // Only a voter hears of a next supervisor, which would need that output.
   if (holds_output()) return;
-  // After a handover, its vote is needed first.
-  if (has_resigned_ || !link_.is_open() || !is_welcome_in_term_) return;
-  has_resigned_ = true;
-  succession.resign();
-  link_.send({Kind::resigned});
+  if (ranks_.is_empty()) resigning_for_ += since;
+  if (may_have_a_vote()) {
+    if (!std::exchange(is_resigning_, true)) link_.send({Kind::resigning});
+  } else if (!std::exchange(has_resigned_, true)) {
+    link_.send({Kind::resigned});
+  }
+}
+
+void Agent::end_without_a_supervisor() {
+  ranks_.end_all();
+  link_.attach(nullptr);
+  status_ = EXIT_FAILURE;
+  const std::string cause =
+      "landfall: the job ends, since the supervisor has failed on one host after another\n";
+  if (!setup_.is_detached()) return void(print_whole(stderr, cause));
+  try {
+    const OutputFile errors{static_cast<std::uint32_t>(hello_.term), 1};
+    if (is_own_folder(setup_)) bootstrap::PrivateFolder(setup_.job_dir).write(errors.name(), cause);
+    write_status(setup_, EXIT_FAILURE);
+  } catch (const Exception&) {  // NOLINT(bugprone-empty-catch): another host's copy may get it.
+  }
 }
 
 void Agent::follow_the_term(const Succession& succession) {
@@ -44,6 +66,8 @@ void Agent::follow_the_term(const Succession& succession) {
   if (std::exchange(office_term_, office.term) != office.term) {
     hello_.launch = setup_.launch = office.launch;
     setup_.supervisor = {office.host};
+    if (!office.address.empty())
+      setup_.supervisor.insert(setup_.supervisor.begin(), office.address);
     setup_.port = office.port;
     is_calling_.reset();
     next_call_ = {};
@@ -57,6 +81,7 @@ void Agent::follow_the_term(const Succession& succession) {
   is_welcome_in_term_ = false;
   if (notice_ends_at_) send_farewell(Kind::notice);
   if (is_leaving_) send_farewell(Kind::leaving);
+  if (is_resigning_) link_.send({Kind::resigning});
   if (has_resigned_) link_.send({Kind::resigned});
   ranks_.retell();
 }

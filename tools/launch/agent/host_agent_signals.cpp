@@ -60,7 +60,7 @@ void Agent::leave(int number) {
   if (std::exchange(leaves_for_, number) != 0) {
     ranks_.end_all();
     awaits_its_output_ = false;
-    if (is_supervisors_parent_) leaving_for_ = 2 * time_to_resign;
+    if (is_supervisors_parent_) resigning_for_ = 2 * time_to_resign;
   }
   ranks_.signal(SIGCONT);
 }

@@ -24,8 +24,9 @@ struct Office {
   std::uint64_t term = 0;
   std::string host{};
   std::uint16_t port = 0;
+  std::string address{};  ///< That of `host`, if its agent knows one.
 
-  static auto fields(auto& m) { return std::tie(m.launch, m.term, m.host, m.port); }
+  static auto fields(auto& m) { return std::tie(m.launch, m.term, m.host, m.port, m.address); }
 };
 
 /// The order in which hosts take over: 0, N/2, N/4, 3N/4 and so on, so that the first few share no

@@ -32,20 +32,23 @@ std::optional<AgentSetup> read_addresses(const std::string& path, const char* na
   return setup;
 }
 
-std::optional<Carrier> call(const Office& office, const wire::Secret& key) {
-  bootstrap::Resolver resolver;
-  bootstrap::Listing listing;
-  for (int looks = 0; (listing = resolver.look_up(office.host)).is_pending && looks < 200; ++looks)
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  for (wire::Endpoint& at : listing.endpoints) at.port = office.port;
+std::optional<Carrier> call(const std::string& host, std::uint16_t port, const wire::Secret& key) {
+  bootstrap::Endpoints endpoints = addresses_of(host);
+  for (wire::Endpoint& at : endpoints) at.port = port;
   std::optional<Carrier> carrier;
   bootstrap::RpcLoop rpc(key);
-  rpc.call(listing.endpoints, {{.purpose = wire::Purpose::log}}, pulse_period,
+  rpc.call(endpoints, {{.purpose = wire::Purpose::log}}, pulse_period,
            [&](bootstrap::Outcome& outcome) {
              if (outcome.socket) carrier.emplace(std::move(*outcome.socket));
            });
   rpc.finish_calls();
   return carrier;
+}
+
+std::optional<Carrier> call(const Office& office, const wire::Secret& key) {
+  std::optional<Carrier> carrier;
+  if (!office.address.empty()) carrier = call(office.address, office.port, key);
+  return carrier ? std::move(carrier) : call(office.host, office.port, key);
 }
 
 /// A copy of the folder names the keeper and the ranks of its own time.
@@ -104,8 +107,7 @@ std::optional<Carrier> call_any_supervisor(const std::string& folder) {
   const std::optional<AgentSetup> launcher = read_addresses(folder, launcher_name);
   if (!launcher) return call_supervisor(folder);
   for (const std::string& host : launcher->names) {
-    if (auto carrier = call({.host = host, .port = launcher->agents_port}, launcher->key()))
-      return carrier;
+    if (auto carrier = call(host, launcher->agents_port, launcher->key())) return carrier;
   }
   return std::nullopt;
 }

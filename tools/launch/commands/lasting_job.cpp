@@ -110,16 +110,15 @@ int serve_as_supervisor() {
   if (is_successor)
     ranks.say(fmt::format("{} has taken over as the job's supervisor and keeper", office.host));
 
-  const bootstrap::PrivateFolder scratch(guardian.scratch());
-  scratch.write("secret", setup.secret, bootstrap::Flush::no);
   const Recovery& recovery = charter.recovery;
   membership::KeeperSettings settings = keeper_settings_for(ranks, recovery, is_successor);
   settings.port = setup.keeper_port;
   settings.identity = setup.launch;
-  const auto log =
-      start_keeper({.secret_file = scratch.path() + "/secret", .job_id = setup.id_of_ranks()},
-                   settings, storage);
-  const std::string keeper = address_of(office.host, log->port());
+  settings.secret =
+      bootstrap::with_name(bootstrap::secret_from_text(setup.secret), setup.id_of_ranks(), "");
+  const auto log = start_keeper({.job_id = setup.id_of_ranks()}, settings, storage);
+  const std::string keeper =
+      address_of(office.address.empty() ? office.host : office.address, log->port());
   folder->name_job(keeper, setup.id_of_ranks());
   ranks.name_keeper(keeper);
   return ranks.conclude(supervise(ranks, {.start = [&](Rank rank) { ranks.restart(rank); },

@@ -83,17 +83,6 @@ void check_loopback(std::span<const HostSlot> slots, const std::string& source) 
   }
 }
 
-/// Without ports. Empty if the name server takes too long.
-bootstrap::Endpoints addresses_of(const std::string& host) {
-  using namespace std::chrono_literals;
-  bootstrap::Resolver resolver;
-  const auto deadline = Clock::now() + 2s;
-  bootstrap::Listing listing;
-  while ((listing = resolver.look_up(host)).is_pending && Clock::now() < deadline)
-    std::this_thread::sleep_for(2ms);
-  return listing.endpoints;
-}
-
 /// A detached launcher runs in the first host's login, whose own variables are not for the others.
 void drop_those_of_the_login(Environment& variables, const Environment& given) {
   const std::string sent = variable(sent_variable);
@@ -222,6 +211,9 @@ std::optional<Place> own_place(const Layout& layout, const std::string& given,
   const bootstrap::Interfaces interfaces;
   std::vector<Place> places;
   for (Place place = 0; given.empty() && place < hosts.size(); ++place) {
+    // The next few are asked for meanwhile.
+    for (Place next = place; next < std::min<std::size_t>(place + 8, hosts.size()); ++next)
+      names().look_up(hosts[next]);
     const auto is_here = [&](const wire::Endpoint& at) { return interfaces.owns(at.address); };
     if (std::ranges::any_of(addresses_of(hosts[place]), is_here)) places.push_back(place);
   }

@@ -15,7 +15,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentSetup, errand, job_dir, record, command,
                                    secret, hosts, job_id, supervisor, port, patience, slow_after_ms,
                                    place, attempt, launch, doomed_boot, is_on_trial, is_direct,
                                    is_task, remote_start, program, logins, names, agents_port,
-                                   keeper_port, printed, work)
+                                   keeper_port, printed, work, address)
 
 namespace {
 

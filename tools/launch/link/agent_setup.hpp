@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "bootstrap/address.hpp"
 #include "launch/base/notebook.hpp"
 #include "launch/base/place.hpp"
 #include "launch/process/command.hpp"
@@ -58,7 +59,9 @@ struct AgentSetup {
   std::vector<std::string> names;  ///< Of the hosts, by place. Empty for any other job.
   std::uint16_t agents_port = 0;   ///< Where agents answer each other, if that is free.
   std::uint16_t keeper_port = 0;   ///< As the user has given it.
-  std::string mark_file;           ///< See `JobMark`. Empty unless the user has started the agent.
+  /// One of this host at which it has met another of the job, or empty. It spares a name server.
+  std::string address;
+  std::string mark_file;        ///< See `JobMark`. Empty unless the user has started the agent.
   std::vector<Place> founders;  ///< Of such a job: the places in which its ranks began, in order.
 
   /// A detached job's folder, which has the job folder within it. Or else that of a lasting job.
@@ -109,6 +112,7 @@ struct Hello {
   std::uint64_t term = 0;  ///< See `Election::term`.
   Position position{};
   std::uint64_t port = 0;
+  bootstrap::Address address{};  ///< See `AgentSetup::address`.
 };
 
 /// Why an agent with another `hash_of_layout` is refused.

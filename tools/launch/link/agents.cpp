@@ -134,7 +134,8 @@ void Agents::send(Place place, const Message& message) {
 
 Office Agents::office() const {
   if (plan_.term == 0) return {};
-  return {setup().launch, plan_.term, setup().names.at(setup().place), setup().port};
+  return {setup().launch, plan_.term, setup().names.at(setup().place), setup().port,
+          setup().address};
 }
 
 void Agents::recall_places(const Notebook& kept) {

@@ -44,6 +44,7 @@ struct Message {
     flush,        ///< The agent sends what its ranks have written so far, and then repeats this.
     start_agent,  ///< In the place `rank`, as the attempt `process`.
     release,      ///< The job needs nothing more of this host, so the agent acts as on SIGTERM.
+    dropped,      ///< The answer to `resigning`, once a settled record does without its vote.
     over,         ///< The job has ended with the status `number`.
     record,       ///< The text is a `Record` of the ledger, and `number` the sender's `Calendar`.
     copy,         ///< Of the `OutputFile` of `process` and `stream`, at the offset `number`.
@@ -61,8 +62,9 @@ struct Message {
                ///< boot.
     recorded,  ///< The text is its ledger's `Position`.
     copied,    ///< The answer: see `FolderCopy::Errand`.
-    resigned,  ///< It votes no more.
-    work,      ///< The text is that process's `wire::Work` since the last.
+    resigning,  ///< It asks to be dropped from the voters.
+    resigned,   ///< It is no voter, and goes.
+    work,       ///< The text is that process's `wire::Work` since the last.
 
     // Both ways.
     drainable,  ///< A process of the job has said that it heeds notices.

@@ -75,7 +75,7 @@ void FolderCopy::take(const Message& piece) {
   if (piece.rank != dismiss) pieces_.push_back(piece);
 }
 
-void FolderCopy::work(Link& link) {
+void FolderCopy::work(Link& link) try {
   if (answer_.valid() && answer_.wait_for(Clock::duration{}) == std::future_status::ready)
     link.send(answer_.get());
   if (answer_.valid() || pieces_.empty()) return;
@@ -83,8 +83,9 @@ void FolderCopy::work(Link& link) {
   if (!folder_) folder_ = std::make_shared<Folder>(Folder{setup_});
   answer_ = bootstrap::in_background(
       "copy the output", {},
-      [folder = folder_, piece = std::move(pieces_.front())] { return folder->answer(piece); });
+      [folder = folder_, piece = pieces_.front()] { return folder->answer(piece); });
   pieces_.pop_front();
+} catch (const Exception&) {  // NOLINT(bugprone-empty-catch): the next look may get a thread.
 }
 
 void FolderCopy::note_pulse() {

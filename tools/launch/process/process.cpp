@@ -203,11 +203,6 @@ void Process::signal(int signal_number) const {
 
 bool Process::stopped() const { return !exit_ && peek(pid_, WSTOPPED | WNOHANG).si_pid != 0; }
 
-os::Descriptor Process::end_signal() const {
-  return os::Descriptor(
-      static_cast<int>(checked(::syscall(SYS_pidfd_open, pid_, 0), "watch a process")));
-}
-
 bool Process::is_outlived_by(pid_t other) const {
   if (exit_ || other <= 0 || other == pid_ || ::getsid(other) != session_) return false;
   const siginfo_t info = peek(pid_, WEXITED | WNOHANG);
@@ -222,10 +217,11 @@ std::optional<Exit> Process::wait_for(std::chrono::milliseconds timeout) {
   using std::chrono::steady_clock;
   const auto deadline = steady_clock::now() + std::min(timeout, decltype(timeout){INT_MAX});
   while (!collect(WNOHANG) && steady_clock::now() < deadline) {
-    const os::Descriptor handle = end_signal();
+    // Some sandboxes refuse that call. Then this only sleeps, and looks again.
+    const os::Descriptor handle(static_cast<int>(::syscall(SYS_pidfd_open, pid_, 0)));
     pollfd ended{.fd = handle.get(), .events = POLLIN, .revents = 0};
     const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - steady_clock::now());
-    ::poll(&ended, 1, std::max(0, static_cast<int>(left.count())));
+    ::poll(&ended, 1, std::clamp(static_cast<int>(left.count()), 0, handle ? INT_MAX : 2));
   }
   return exit_;
 }

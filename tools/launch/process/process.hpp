@@ -59,7 +59,6 @@ class Process {
   void let_go() { exit_.emplace(); }
 
  private:
-  [[nodiscard]] os::Descriptor end_signal() const;
   std::optional<Exit> collect(int wait_options);
 
   pid_t pid_ = -1;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "launch/base/hosts_text.hpp"
+
 namespace landfall::launch {
 
 using namespace std::chrono_literals;
@@ -99,9 +101,8 @@ void Council::enter(const Record& record, std::unique_lock<std::mutex>& lock) {
     send_more();
   }
   const auto has_it = [this](Place place, const Voter& voter) {
-    return vote_of(
-        place, voter,
-        followers_.contains(place) && followers_.at(place).position == ledger_.position());
+    const Follower* const follower = follower_of(place, voter);
+    return follower != nullptr && follower->position == ledger_.position();
   };
   news_.wait(lock, [&] { return is_closed_ || ledger_.has_half(has_it); });
   require_open();
@@ -109,12 +110,13 @@ void Council::enter(const Record& record, std::unique_lock<std::mutex>& lock) {
   if (!ledger_.earlier().empty()) enter(ledger_.next({}, {}), lock);
 }
 
-/// One that has resigned here has voted for no later term, and never will.
-Vote Council::vote_of(Place place, const Voter& voter, bool agrees) const {
-  const auto follower = followers_.find(place);
-  if (follower == followers_.end() || follower->second.life != voter.life) return Vote::against;
-  if (follower->second.has_resigned) return Vote::resigned;
-  return agrees ? Vote::in_favour : Vote::against;
+const Council::Follower* Council::follower_of(Place place, const Voter& voter) const {
+  const auto found = followers_.find(place);
+  return found != followers_.end() && found->second.life == voter.life ? &found->second : nullptr;
+}
+
+bool Council::is_heard(Place place, const Voter& voter) const {
+  return follower_of(place, voter) != nullptr && agents_.is_heard(place);
 }
 
 /// Until every rank's agent has come, any of them may yet be started again. No rank gets through
@@ -125,20 +127,36 @@ Voters Council::voters_for(const std::vector<Stake>& stakes) const {
     const std::optional<Hello>& hello = agents_.hello_of(place);
     if (!hello && stakes[place].ranks > 0 && ledger_.voters().empty()) return {};
     Voter& voter = voters[place];
-    if (!hello || vote_of(place, {hello->life}, true) == Vote::resigned) continue;
+    if (!hello) continue;
+    const Follower* const follower = follower_of(place, {hello->life});
+    if (follower != nullptr && follower->is_resigning && place != agents_.setup().place) continue;
     voter = {hello->life, agents_.setup().names.at(place), static_cast<std::uint16_t>(hello->port),
              stakes[place].ranks, stakes[place].is_going};
+    // An agent that is only recalled has yet to name its address.
+    const auto before = ledger_.voters().find(place);
+    if (hello->address != bootstrap::Address{}) {
+      voter.address = as_host(hello->address);
+    } else if (before != ledger_.voters().end() && before->second.life == hello->life) {
+      voter.address = before->second.address;
+    }
   }
   return voters;
 }
 
 bool Council::has_an_heir() const {
-  const auto is_heard = [this](Place place, const Voter& voter) {
-    return vote_of(place, voter, agents_.is_heard(place));
-  };
-  return ledger_.has_most(is_heard) && std::ranges::any_of(ledger_.voters(), [&](const auto& each) {
+  return ledger_.has_most(std::bind_front(&Council::is_heard, this)) &&
+         std::ranges::any_of(ledger_.voters(), [&](const auto& each) {
            return !each.second.is_going && agents_.is_heard(each.first);
          });
+}
+
+/// The ledger is settled, and has no earlier voters. So no election will miss these.
+void Council::let_the_dropped_go() {
+  for (auto& [place, follower] : followers_) {
+    if (!follower.is_resigning || ledger_.voters().contains(place)) continue;
+    if (agents_.life_of(place) == follower.life && !std::exchange(follower.is_dropped, true))
+      agents_.send(place, {Kind::dropped});
+  }
 }
 
 bool Council::save(Notebook notebook, const Scribe& scribe) {
@@ -149,6 +167,7 @@ bool Council::save(Notebook notebook, const Scribe& scribe) {
   const Record record = ledger_.next(notebook.pages, voters_for(stakes));
   if (!record.pages.empty() || !record.voters.empty()) enter(record, lock);
   agents_.release_orders();
+  let_the_dropped_go();
   if (!stakes.at(agents_.setup().place).is_going) return true;
   const auto stays = [](const auto& each) { return !each.second.is_going; };
   if (!has_an_heir()) return std::ranges::any_of(ledger_.voters(), stays);
@@ -165,11 +184,14 @@ void Council::on_arrival(Place place, const Hello& hello) {
 }
 
 void Council::on_message(Place place, const Message& message) {
-  if (message.kind != Kind::recorded && message.kind != Kind::resigned) return;
+  if (message.kind == Kind::resigning || message.kind == Kind::resigned) {
+    followers_[place].is_resigning = true;
+    ::kill(::getpid(), SIGCHLD);  // The supervisor's next look drops it.
+  }
+  if (message.kind != Kind::recorded) return;
   Follower& follower = followers_[place];
-  follower.has_resigned |= message.kind == Kind::resigned;
   follower.position = wire::unpack<Position>(message.text).value_or(follower.position);
-  if (message.kind == Kind::recorded && --follower.awaited == 0) {
+  if (--follower.awaited == 0) {
     bytes_on_their_way_ -= std::min(bytes_on_their_way_, std::exchange(follower.bytes, 0));
     behind_.insert(place);
     send_more();
@@ -181,9 +203,7 @@ void Council::on_tick(Clock::duration /*since_last*/) {
   // Those that are slow or lost must not hold up the rest for long.
   bytes_on_their_way_ /= 2;
   send_more();
-  is_followed_ = ledger_.has_half([this](Place place, const Voter& voter) {
-    return vote_of(place, voter, agents_.is_heard(place));
-  });
+  is_followed_ = ledger_.has_half(std::bind_front(&Council::is_heard, this));
   agents_.set_followed(is_followed_);
 }
 

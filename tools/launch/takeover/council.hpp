@@ -48,7 +48,8 @@ class Council final : public Agents::Observer {
   struct Follower {
     std::uint64_t life = 0;
     Position position{};
-    bool has_resigned = false;
+    bool is_resigning = false;
+    bool is_dropped = false;
     // Of the records that are on their way to it.
     std::size_t awaited = 0;
     std::size_t bytes = 0;
@@ -57,7 +58,10 @@ class Council final : public Agents::Observer {
   void send_more();
   void enter(const Record& record, std::unique_lock<std::mutex>& lock);
   [[nodiscard]] Voters voters_for(const std::vector<Stake>& stakes) const;
-  [[nodiscard]] Vote vote_of(Place place, const Voter& voter, bool agrees) const;
+  /// Null unless that very agent has called.
+  [[nodiscard]] const Follower* follower_of(Place place, const Voter& voter) const;
+  [[nodiscard]] bool is_heard(Place place, const Voter& voter) const;
+  void let_the_dropped_go();
   [[nodiscard]] bool has_an_heir() const;
 
   Agents& agents_;

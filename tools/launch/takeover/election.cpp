@@ -13,11 +13,15 @@ constexpr auto time_for_predecessors = 300ms;
 constexpr auto time_for_everybody = 15s;
 /// A predecessor that has not won by then may be unable to.
 constexpr auto time_to_defer = 2s;
+/// One that stands last waits so much longer than the others for each end, so that such take turns.
+constexpr auto wait_for_an_end = 700ms;
+constexpr unsigned most_ends_counted = 3;
 
 }  // namespace
 
 void Election::await_a_supervisor(Clock::time_point now) {
   orphan_from_ = now + time_to_be_orphaned;
+  awaits_since_ = now;
   has_won_ = false;
   rest(now);
   phase_ends_at_ = {};
@@ -25,6 +29,7 @@ void Election::await_a_supervisor(Clock::time_point now) {
 
 void Election::rest(Clock::time_point now) {
   phase_ = Phase::idle;
+  passed_over_.clear();
   ++round_;
   phase_ends_at_ = now + 100ms + random_() % 300 * 1ms;
 }
@@ -44,11 +49,23 @@ void Election::note_gone(Clock::time_point now) {
   if (office_.term == term_) orphan_from_ = std::min(orphan_from_, now);
 }
 
+void Election::note_own_end(Clock::time_point now) {
+  own_ends_ = std::min(own_ends_ + 1, most_ends_counted);
+  awaits_since_ = now;
+}
+
+/// The others may have had no sign of the end, and are then orphans only after their whole time.
+Clock::time_point Election::stands_from() const {
+  if (own_ends_ == 0) return orphan_from_;
+  return awaits_since_ + time_to_be_orphaned + (own_ends_ + 1) * wait_for_an_end;
+}
+
 Answer Election::answer(const Question& question, Clock::time_point now) {
   learn_of(question.office, now);
   Answer answer{office_, life_, term_, ledger_.position(), is_orphan(now)};
-  if (has_resigned_) answer.life = 0;
-  if (has_resigned_ || question.office.launch != office_.launch) return answer;
+  answer.stands_last = own_ends_ > 0 && now < stands_from();
+  if (question.office.launch != office_.launch) return answer;
+  is_over_ |= question.ends_the_job && question.claim >= term_;
   // On crowded hosts, many may have taken slow predecessors for dead.
   if (question.candidate != 0 && (phase_ != Phase::polling || question.candidate > life_)) {
     defers_until_ = now + time_to_defer / 2;
@@ -115,9 +132,15 @@ std::vector<Election::Call> Election::claim(Clock::time_point now) {
 }
 
 bool Election::has_most() const {
-  return ledger_.has_most([this](Place, const Voter& voter) {
-    return in_favour_.contains(voter.life) ? Vote::in_favour : Vote::against;
-  });
+  return ledger_.has_most(
+      [this](Place, const Voter& voter) { return in_favour_.contains(voter.life); });
+}
+
+std::vector<Election::Call> Election::fetch(Clock::time_point now) {
+  std::vector<Voter> source = others();
+  std::erase_if(source, [this](const Voter& voter) { return voter.life != newest_.second; });
+  passed_over_.insert(newest_.second);  // If it still has a newer one after this.
+  return begin(Phase::fetching, source, now);
 }
 
 std::vector<Election::Call> Election::stand_or_defer(Clock::time_point now) {
@@ -136,7 +159,7 @@ std::vector<Election::Call> Election::stand_or_defer(Clock::time_point now) {
 }
 
 std::vector<Election::Call> Election::take_turn(Clock::time_point now) {
-  if (!is_orphan(now) || has_resigned_ || ledger_.voters().empty()) return {};
+  if (now < stands_from() || is_over_ || ledger_.voters().empty()) return {};
   const bool is_late = now >= phase_ends_at_;
   if (phase_ == Phase::idle) {
     if (!is_late) return {};
@@ -144,11 +167,10 @@ std::vector<Election::Call> Election::take_turn(Clock::time_point now) {
   }
   const bool is_over = is_late || unanswered_ == 0;
   if (phase_ <= Phase::asking) return is_over ? stand_or_defer(now) : std::vector<Call>{};
-  if (phase_ == Phase::polling && has_most()) {
-    if (newest_.first <= ledger_.position()) return claim(now);
-    std::vector<Voter> source = others();
-    std::erase_if(source, [this](const Voter& voter) { return voter.life != newest_.second; });
-    return begin(Phase::fetching, source, now);
+  if (phase_ == Phase::polling && (has_most() || is_over)) {
+    // A newer ledger may do without voters that have gone.
+    if (newest_.first > ledger_.position()) return fetch(now);
+    if (has_most()) return claim(now);
   }
   if (phase_ == Phase::fetching && is_over) return begin(Phase::polling, others(), now);
   if (phase_ == Phase::claiming && has_most()) {
@@ -165,19 +187,31 @@ void Election::take(std::uint64_t round, const std::optional<Answer>& answer,
   if (answer) learn_of(answer->office, now);
   if (round != round_ || phase_ == Phase::idle) return;
   --unanswered_;
-  if (!answer || answer->life == 0 || answer->office.launch != office_.launch) return;
+  if (!answer || answer->office.launch != office_.launch) return;
   highest_term_ = std::max(highest_term_, answer->term);
-  newest_ = std::max(newest_, {answer->position, answer->life});
   for (const Record& record : answer->records) ledger_.apply(record);
   term_ = std::max(term_, ledger_.position().term);
-  if (phase_ <= Phase::asking ||
-      (phase_ == Phase::claiming ? answer->has_voted : answer->is_orphan))
-    in_favour_.insert(answer->life);
+  bool counts = phase_ <= Phase::asking ? !answer->stands_last : answer->has_voted;
+  if (phase_ == Phase::polling) {
+    // Only the ledgers of those that will vote matter. Another's host may pass no large packet.
+    counts = answer->is_orphan &&
+             (answer->position <= ledger_.position() || !passed_over_.contains(answer->life));
+    if (counts) newest_ = std::max(newest_, {answer->position, answer->life});
+  }
+  if (counts) in_favour_.insert(answer->life);
 }
 
 std::vector<Election::Call> Election::proclaim(const Office& office, Clock::time_point now) {
   learn_of(office, now);
   return calls_to(others());
+}
+
+std::vector<Election::Call> Election::end_the_job() {
+  is_over_ = true;
+  std::vector<Call> calls = calls_to(others());
+  for (Call& call : calls)
+    call.question = {.office = office_, .claim = term_, .ends_the_job = true};
+  return calls;
 }
 
 }  // namespace landfall::launch

@@ -16,9 +16,10 @@ struct Question {
   Position position{};
   bool wants_records = false;
   std::uint64_t candidate = 0;  ///< Its life, if it asks everybody.
+  bool ends_the_job = false;    ///< It has won the term of `claim`, and starts no supervisor.
 
   static auto fields(auto& m) {
-    return std::tie(m.office, m.claim, m.position, m.wants_records, m.candidate);
+    return std::tie(m.office, m.claim, m.position, m.wants_records, m.candidate, m.ends_the_job);
   }
 };
 
@@ -30,9 +31,11 @@ struct Answer {
   bool is_orphan = false;
   bool has_voted = false;
   std::vector<Record> records{};
+  bool stands_last = false;
 
   static auto fields(auto& m) {
-    return std::tie(m.office, m.life, m.term, m.position, m.is_orphan, m.has_voted, m.records);
+    return std::tie(m.office, m.life, m.term, m.position, m.is_orphan, m.has_voted, m.records,
+                    m.stands_last);
   }
 };
 
@@ -41,8 +44,8 @@ struct Answer {
 ///
 /// An agent is an *orphan* once it hears no supervisor that half follow. It asks the one that comes
 /// just before it, and then a few more, and leaves the matter to any that answers. Otherwise it
-/// asks everybody, and only if most are orphans too does it fetch the newest ledger and claim a
-/// term.
+/// asks everybody, and only if most are orphans too does it fetch their newest ledger and claim
+/// a term. One whose own supervisor has ended *stands last*: it leaves the others time to win.
 class Election {
  public:
   struct Call {
@@ -68,13 +71,15 @@ class Election {
   void note_led(Clock::time_point now);
   /// That of `office` has ended.
   void note_gone(Clock::time_point now);
-  /// It never votes again, so a supervisor need not count it.
-  void resign() { has_resigned_ = true; }
+  /// That which this agent has started has ended, or could not start.
+  void note_own_end(Clock::time_point now);
+  /// A supervisor has been of use, so all stand in their order again.
+  void note_served() { own_ends_ = 0; }
 
   Answer answer(const Question& question, Clock::time_point now);
   /// Unless an answer comes first.
   [[nodiscard]] Clock::time_point next_turn() const {
-    return std::max(orphan_from_, phase_ends_at_);
+    return std::max(stands_from(), phase_ends_at_);
   }
   /// The calls to make now. Each is reported to `take`.
   std::vector<Call> take_turn(Clock::time_point now);
@@ -82,16 +87,21 @@ class Election {
   /// Once for each term that it has won. It then starts a supervisor, and `proclaim`s that.
   bool take_win() { return std::exchange(has_won_, false); }
   std::vector<Call> proclaim(const Office& office, Clock::time_point now);
+  /// In place of that, if no supervisor is likely to serve.
+  std::vector<Call> end_the_job();
+  [[nodiscard]] bool is_over() const { return is_over_; }
 
  private:
   enum class Phase : std::uint8_t { idle, glancing, asking, polling, fetching, claiming };
 
+  [[nodiscard]] Clock::time_point stands_from() const;
   [[nodiscard]] std::vector<Voter> others() const;
   [[nodiscard]] std::vector<Voter> predecessors(std::size_t most) const;
   [[nodiscard]] std::vector<Call> calls_to(const std::vector<Voter>& voters) const;
   std::vector<Call> begin(Phase phase, const std::vector<Voter>& voters, Clock::time_point now);
   std::vector<Call> claim(Clock::time_point now);
   [[nodiscard]] bool has_most() const;
+  std::vector<Call> fetch(Clock::time_point now);
   std::vector<Call> stand_or_defer(Clock::time_point now);
   void await_a_supervisor(Clock::time_point now);
   void rest(Clock::time_point now);
@@ -104,7 +114,9 @@ class Election {
   Office office_;
   Clock::time_point orphan_from_;
   Clock::time_point defers_until_{};
-  bool has_resigned_ = false;
+  Clock::time_point awaits_since_{};
+  unsigned own_ends_ = 0;
+  bool is_over_ = false;
   bool has_won_ = false;
 
   Phase phase_ = Phase::idle;
@@ -113,6 +125,7 @@ class Election {
   std::size_t unanswered_ = 0;
   std::set<std::uint64_t> in_favour_;          ///< By life.
   std::pair<Position, std::uint64_t> newest_;  ///< A ledger, and the life that has it.
+  std::set<std::uint64_t> passed_over_;  ///< Since it has last rested, these failed to give theirs.
 };
 
 }  // namespace landfall::launch

@@ -7,8 +7,10 @@
 
 #include "bootstrap/background.hpp"
 #include "bootstrap/environment.hpp"
+#include "bootstrap/rpc/interfaces.hpp"
 #include "bootstrap/rpc/listener.hpp"
 #include "bootstrap/secret.hpp"
+#include "launch/base/hosts_text.hpp"
 #include "launch/base/printing.hpp"
 #include "launch/process/system.hpp"
 #include "launch/takeover/inquiries.hpp"
@@ -27,7 +29,7 @@ constexpr std::size_t most_hosts_named = 8;
 /// meant for a supervisor, since each agent's hello says whether that knows a job.
 class Search {
  public:
-  Search(const AgentSetup& setup, bool may_grow) : setup_(setup), may_grow_(may_grow) {
+  Search(AgentSetup& setup, bool may_grow) : setup_(setup), may_grow_(may_grow) {
     if (setup.place != 0) return;
     for (const std::uint16_t port : {setup.port, setup.agents_port}) {
       if (os::Descriptor listener = bootstrap::try_listen({any_address(), port})) {
@@ -37,7 +39,9 @@ class Search {
       }
     }
     rpc_.serve(listeners_, accept_any, [this](bootstrap::Outcome& call) {
-      if (call.socket) callers_.emplace_back(std::move(*call.socket)).watch(poller_);
+      if (!call.socket) return;
+      callers_.emplace_back(std::move(*call.socket)).watch(poller_);
+      if (!interfaces_.owns(call.remote.address)) setup_.address = as_host(call.local.address);
     });
   }
 
@@ -126,12 +130,13 @@ class Search {
         has_refused_ ? ", and has refused one whose hosts file, command or options differ" : ""));
   }
 
-  const AgentSetup& setup_;
+  AgentSetup& setup_;
   bool may_grow_;
   std::uint64_t layout_ = setup_.hash_of_layout();
   Clock::time_point began_at_ = Clock::now();
   Clock::duration timeout_ = std::max<Clock::duration>(bootstrap::join_timeout_from_environment(),
                                                        may_grow_ ? 2 * time_to_be_called : 0s);
+  bootstrap::Interfaces interfaces_;
   Poller poller_;
   std::vector<os::Descriptor> listeners_;
   bootstrap::RpcLoop rpc_{setup_.key()};
@@ -176,7 +181,7 @@ void JobMark::remove() try {
 } catch (const Exception&) {  // NOLINT(bugprone-empty-catch): the next job has another id.
 }
 
-bool must_found_the_job(const AgentSetup& setup, bool may_grow) {
+bool must_found_the_job(AgentSetup& setup, bool may_grow) {
   if (setup.place != 0 && !fs::exists(setup.mark_file)) return false;
   raise_descriptor_limit();
   return Search(setup, may_grow).run();

@@ -32,6 +32,7 @@ class JobMark {
 /// Waits until it is known whether the job exists, and returns true if this agent is to found it.
 /// Throws if that is still open after the join timeout. A job that `may_grow` can live on hosts
 /// that the file lacks.
-bool must_found_the_job(const AgentSetup& setup, bool may_grow);
+/// It sets `setup.address`, if it learns one.
+bool must_found_the_job(AgentSetup& setup, bool may_grow);
 
 }  // namespace landfall::launch

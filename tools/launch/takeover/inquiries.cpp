@@ -1,6 +1,7 @@
 #include "launch/takeover/inquiries.hpp"
 
 #include <algorithm>
+#include <thread>
 
 #include "bootstrap/rpc/interfaces.hpp"
 #include "bootstrap/rpc/listener.hpp"
@@ -13,8 +14,22 @@ using namespace std::chrono_literals;
 /// A candidate makes all its handshakes at once.
 constexpr auto least_time_to_connect = 900ms;
 constexpr auto time_for_a_handshake = 2ms;
+constexpr auto time_for_an_attempt = 1200ms;
 
 }  // namespace
+
+bootstrap::Resolver& names() {
+  thread_local bootstrap::Resolver resolver;
+  return resolver;
+}
+
+bootstrap::Endpoints addresses_of(const std::string& host, Clock::duration patience) {
+  const Clock::time_point deadline = Clock::now() + patience;
+  bootstrap::Listing listing;
+  while ((listing = names().look_up(host)).is_pending && Clock::now() < deadline)
+    std::this_thread::sleep_for(2ms);
+  return listing.endpoints;
+}
 
 bootstrap::Address any_address() {
   return bootstrap::wildcard_address(bootstrap::Interfaces().has_ipv6());
@@ -31,13 +46,22 @@ void Inquiries::ask(const Voter& agent, const Question& question, Handler handle
 bool Inquiries::awaits_a_name() const { return !std::ranges::all_of(open_, &Inquiry::is_dialled); }
 
 void Inquiries::dial(const std::shared_ptr<Inquiry>& inquiry) {
-  bootstrap::Listing listing = resolver_.look_up(inquiry->agent.host);
-  if (listing.is_pending) return;
+  const Voter& agent = inquiry->agent;
+  const std::optional<bootstrap::Address> known = bootstrap::parse_address(agent.address);
+  // An address that has failed may be on a network that this host lacks.
+  bootstrap::Listing listing;
+  if (!known || failed_at_->contains(agent.address)) listing = names().look_up(agent.host);
+  if (!known && listing.is_pending) return;
+  bootstrap::Endpoints& endpoints = listing.endpoints;
+  if (known && std::ranges::count(endpoints, *known, &wire::Endpoint::address) == 0)
+    endpoints.insert(endpoints.begin(), {*known});
+  for (wire::Endpoint& at : endpoints) at.port = agent.port;
   inquiry->is_dialled = true;
-  for (wire::Endpoint& at : listing.endpoints) at.port = inquiry->agent.port;
-  rpc_.call(listing.endpoints, {{.purpose = wire::Purpose::log}}, inquiry->time_to_connect,
-            [inquiry, &poller = poller_](bootstrap::Outcome& call) {
+  inquiry->dialled_at = Clock::now();
+  rpc_.call(endpoints, {{.purpose = wire::Purpose::log}}, inquiry->time_to_connect,
+            [inquiry, &poller = poller_, failed_at = failed_at_](bootstrap::Outcome& call) {
               inquiry->has_failed = !call.socket;
+              if (!call.socket) failed_at->insert(inquiry->agent.address);
               if (!call.socket) return;
               Carrier& carrier = inquiry->carrier.emplace(std::move(*call.socket));
               carrier.watch(poller);
@@ -47,12 +71,13 @@ void Inquiries::dial(const std::shared_ptr<Inquiry>& inquiry) {
 
 bool Inquiries::has_ended(const std::shared_ptr<Inquiry>& inquiry) {
   if (!inquiry->is_dialled) dial(inquiry);
+  if (!inquiry->is_dialled) return false;
   std::optional<Answer> answer;
   std::optional<Carrier>& carrier = inquiry->carrier;
   if (carrier)
     carrier->work([&](const Message& message) { answer = wire::unpack<Answer>(message.text); });
   if (!answer && !inquiry->has_failed && !(carrier && carrier->is_closed()) &&
-      Clock::now() < inquiry->began_at + inquiry->time_to_connect + time_for_an_answer)
+      Clock::now() < inquiry->dialled_at + inquiry->time_to_connect + time_for_an_answer)
     return false;
   inquiry->handler(answer);
   return true;
@@ -84,8 +109,11 @@ std::optional<Answer> find_office(const wire::Secret& key, const std::vector<std
         best = answer;
     });
   }
-  for (const Clock::time_point end = Clock::now() + 1200ms;
+  const Clock::time_point began = Clock::now();
+  for (Clock::time_point end = began + time_for_an_attempt;
        !inquiries.is_idle() && (!best || best->is_orphan) && Clock::now() < end; inquiries.work()) {
+    if (inquiries.awaits_a_name() && !best)
+      end = std::min(Clock::now(), began + bootstrap::time_for_a_name) + time_for_an_attempt;
     rpc.wait(Clock::now() + 10ms, poller.signal());
     std::ignore = poller.take();
   }

@@ -18,6 +18,12 @@ inline constexpr std::chrono::seconds time_for_an_answer{4};
 inline constexpr auto time_to_be_called = Election::time_to_be_orphaned + 2 * pulse_period;
 inline constexpr std::size_t hosts_in_an_attempt = 32;
 
+/// This thread's. Its answers outlive a try, which a slow name server may outlast.
+bootstrap::Resolver& names();
+/// Without ports. Empty if the name server fails, or takes longer than `patience`.
+bootstrap::Endpoints addresses_of(const std::string& host,
+                                  Clock::duration patience = bootstrap::time_for_a_name);
+
 // For the callee.
 bootstrap::Address any_address();
 wire::Letter accept_any(const wire::Greeting& call);
@@ -45,7 +51,7 @@ class Inquiries {
     bool is_dialled = false;
     bool has_failed = false;
     std::optional<Carrier> carrier{};
-    Clock::time_point began_at = Clock::now();
+    Clock::time_point dialled_at{};
   };
 
   void dial(const std::shared_ptr<Inquiry>& inquiry);
@@ -53,14 +59,14 @@ class Inquiries {
 
   bootstrap::RpcLoop& rpc_;
   const Poller& poller_;
-  bootstrap::Resolver resolver_;
   std::list<std::shared_ptr<Inquiry>> open_;
+  std::shared_ptr<std::set<std::string>> failed_at_ = std::make_shared<std::set<std::string>>();
 };
 
 /// Some of those `hosts`, and others for each `attempt`.
 std::vector<std::string> hosts_of_attempt(const std::vector<std::string>& hosts, unsigned attempt);
-/// Asks their agents for the job's supervisor, within a second or so. An orphan's answer counts
-/// only if there is no other.
+/// Asks their agents for the job's supervisor, within a second or so of learning their addresses.
+/// An orphan's answer counts only if there is no other.
 std::optional<Answer> find_office(const wire::Secret& key, const std::vector<std::string>& hosts,
                                   std::uint16_t port, unsigned attempt = 0);
 

@@ -72,8 +72,7 @@ Record Ledger::next(const Pages& pages, const Voters& voters) const {
 
 std::int64_t Ledger::least_lead(VoteOf vote_of) const {
   const auto lead_of = [&](Place place, const Voter& voter) -> std::int64_t {
-    const Vote vote = voter.weight == 0 ? Vote::resigned : vote_of(place, voter);
-    return vote == Vote::resigned ? 0 : (vote == Vote::in_favour ? 1L : -1L) * voter.weight;
+    return (vote_of(place, voter) ? 1L : -1L) * voter.weight;
   };
   std::int64_t lead = 0;
   for (const auto& [place, voter] : voters_) lead += lead_of(place, voter);

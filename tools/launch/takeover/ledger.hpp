@@ -26,9 +26,12 @@ struct Voter {
   std::uint16_t port = 0;
   std::uint32_t weight = 0;  ///< How many ranks the job has there.
   bool is_going = false;
+  std::string address{};  ///< See `AgentSetup::address`.
 
   bool operator==(const Voter&) const = default;
-  static auto fields(auto& m) { return std::tie(m.life, m.host, m.port, m.weight, m.is_going); }
+  static auto fields(auto& m) {
+    return std::tie(m.life, m.host, m.port, m.weight, m.is_going, m.address);
+  }
 };
 
 using Voters = std::map<Place, Voter>;
@@ -46,8 +49,7 @@ struct Record {
   }
 };
 
-enum class Vote : std::uint8_t { in_favour, against, resigned };
-using VoteOf = absl::FunctionRef<Vote(Place, const Voter&)>;
+using VoteOf = absl::FunctionRef<bool(Place, const Voter&)>;
 
 class Ledger {
  public:

@@ -13,6 +13,13 @@ namespace {
 using namespace std::chrono_literals;
 using Kind = Message::Kind;
 
+/// A supervisor has been of use once it has led for so long, or has added to the log.
+constexpr auto time_to_serve = 5s;
+/// The agents agree on the job's end so long before each would give up by itself, with no status.
+constexpr auto time_to_agree = 10s;
+/// In a large job, each of those may be another host's first try.
+constexpr std::uint64_t most_useless_terms = 8;
+
 }  // namespace
 
 Succession::Succession(const AgentSetup& setup, std::uint64_t life, bootstrap::RpcLoop& rpc,
@@ -50,6 +57,7 @@ Message Succession::take_record(const Message& message) {
   Calendar::follow(message.number);
   const Record record = wire::unpack<Record>(message.text).value_or(Record{});
   ledger_.apply(record);
+  if (!record.entries.empty() && record.after != Position{}) note_served();
   for (const auto& [place, voter] : record.voters) {
     has_left_its_founders_ |=
         voter.weight > 0 && !std::ranges::binary_search(setup_.founders, place);
@@ -81,11 +89,31 @@ void Succession::work(Clock::duration has_run_for) {
   look_after_supervisor();
   if (has_left_its_founders_) mark_.leave();
   make(election_.take_turn(now_));
-  if (!election_.take_win()) return;
-  try {
-    start_supervisor(term());
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): another election follows.
-  }
+  if (election_.take_win()) take_office();
+}
+
+void Succession::note_led() {
+  election_.note_led(now_);
+  if (first_led_.first != term()) first_led_ = {term(), now_};
+  if (now_ >= first_led_.second + time_to_serve || served_in_term_ == 0) note_served();
+}
+
+void Succession::note_served() {
+  election_.note_served();
+  served_at_ = now_;
+  served_in_term_ = term();
+  has_failed_ = false;
+}
+
+/// An agent whose supervisor has failed wins only if no other can.
+void Succession::take_office() try {
+  const bool have_all_failed = has_failed_ || term() > served_in_term_ + most_useless_terms;
+  if (have_all_failed && now_ + time_to_agree > served_at_ + std::chrono::seconds(setup_.patience))
+    return make(election_.end_the_job());
+  start_supervisor(term());
+} catch (const std::exception&) {
+  has_failed_ = true;
+  election_.note_own_end(now_);
 }
 
 void Succession::start_supervisor(std::uint64_t term) {
@@ -144,7 +172,11 @@ void Succession::look_after_supervisor() {
       make(election_.proclaim(*office, now_));
   });
   exit_ = supervisor_->wait_for({});
-  if (exit_) note_gone();
+  if (exit_ && term() == supervisors_term_) {
+    note_gone();
+    election_.note_own_end(now_);
+    has_failed_ |= exit_->code != no_connection;  // With that it steps down.
+  }
   if (exit_ || term() > supervisors_term_) supervisor_.reset();
 }
 

@@ -31,10 +31,9 @@ class Succession {
   Message take_record(const Message& message);
 
   void learn_of(const Office& office) { election_.learn_of(office, now_); }
-  void note_led() { election_.note_led(now_); }
+  void note_led();
   void note_gone() { election_.note_gone(now_); }
   void note_the_jobs_end() { mark_.remove(); }
-  void resign() { election_.resign(); }
 
   [[nodiscard]] std::uint64_t term() const { return election_.term(); }
   [[nodiscard]] const Office& office() const { return election_.office(); }
@@ -46,8 +45,12 @@ class Succession {
   [[nodiscard]] Process* supervisor() { return supervisor_ ? &*supervisor_ : nullptr; }
   /// Of the last such supervisor that has ended by itself.
   [[nodiscard]] const std::optional<Exit>& supervisors_exit() const { return exit_; }
+  /// Whether the job has ended, since one supervisor after another has failed.
+  [[nodiscard]] bool has_run_out() const { return election_.is_over() && inquiries_.is_idle(); }
 
  private:
+  void note_served();
+  void take_office();
   void start_supervisor(std::uint64_t term);
   void look_after_supervisor();
   void keep_the_job_folder();
@@ -75,6 +78,12 @@ class Succession {
   std::uint64_t supervisors_term_ = 0;
   std::optional<Carrier> to_supervisor_;
   std::optional<Exit> exit_;
+
+  std::pair<std::uint64_t, Clock::time_point> first_led_{};  ///< In which term, and when.
+  // When a supervisor has last been of use.
+  Clock::time_point served_at_ = now_;
+  std::uint64_t served_in_term_ = 0;
+  bool has_failed_ = false;  ///< One of this agent's has, since then.
 };
 
 }  // namespace landfall::launch
