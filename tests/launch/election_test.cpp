@@ -235,6 +235,30 @@ TEST(Elections, PassOverHostsOnWhichNoSupervisorStarts) {
   }
 }
 
+TEST(Elections, DoWithoutANewerLedgerThatNeverComes) {
+  for (const bool is_orphan : {false, true}) {
+    Record first{.at = {1, 1}};
+    for (Place place = 0; place < 4; ++place) first.voters[place] = {place + 1, "host", 0, 1};
+    Ledger ledger;
+    ledger.apply(first);
+    Clock::time_point now{24h};
+    Election election(ledger, /*life=*/1, now);
+    const Clock::time_point end = now + 10s;
+    for (; !election.take_win(); now += tick) {
+      ASSERT_LT(now, end) << "with an orphan: " << is_orphan;
+      for (const Election::Call& call : election.take_turn(now)) {
+        const bool is_bad = call.to.life == 2;
+        const Answer answer{.life = call.to.life,
+                            .position = {1, is_bad ? 2U : 1U},
+                            .is_orphan = is_orphan || !is_bad,
+                            .has_voted = call.question.claim > 0 && !is_bad};
+        election.take(call.round,
+                      call.question.wants_records ? std::nullopt : std::optional(answer), now);
+      }
+    }
+  }
+}
+
 TEST(Elections, LeaveATieToTheSittingSupervisor) {
   Cluster cluster(4, 3);
   for (const Place place : {2, 3}) cluster.put_on_side(place, 1);

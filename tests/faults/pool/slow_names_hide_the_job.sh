@@ -30,7 +30,7 @@ sh(f"landfall run --detach --job-dir job --hosts hosts --min-ranks 2 -- {SOLVER}
 launch("landfall attach job")
 expect_work_on(range(4))
 delay = 0 if CONTROL else 4
-if launch("landfall retire job 3").wait() != 0:
+if launch("landfall retire job --ranks 3").wait() != 0:
     bug(f"the keeper was not reached: {said()[-1]}")
 drain = launch("landfall drain job node0 --within 40s")
 expect(lambda: not solvers(0), "the drain", 20)
