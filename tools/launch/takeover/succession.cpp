@@ -158,7 +158,7 @@ void Succession::keep_the_job_folder() try {
 /// An agent that the user starts there would otherwise found a second job.
 void Succession::call_the_first_host() {
   if (setup_.place == 0 || !setup_.logins.empty() || now_ < next_call_of_the_first_host_) return;
-  next_call_of_the_first_host_ = now_ + pulse_period / 2;
+  next_call_of_the_first_host_ = now_ + std::chrono::milliseconds(pulse_period) / 2;
   inquiries_.ask({.host = setup_.names.front(), .port = setup_.agents_port}, {office()},
                  [](const auto&) {});
 }
