@@ -210,8 +210,11 @@ void HostRanks::retell() {
   }
   if (is_job_drainable_) link_.send({Kind::drainable});
   for (const auto& [rank, end] : last_ends_) link_.send(end);
-  for (const auto& [rank, child] : children_)
-    link_.send({Kind::stopped, rank, child.number, 0, child.told_stop});
+  for (const auto& [rank, child] : children_) tell_stop(rank, child);
+}
+
+void HostRanks::tell_stop(Rank rank, const Child& child) {
+  link_.send({Kind::stopped, rank, child.number, child.told_stop.first, child.told_stop.second});
 }
 
 void HostRanks::kill(Rank rank) {
@@ -252,9 +255,8 @@ void HostRanks::look_after() {
     child.stop_watch.look(process.pid(), child.notes.read(file_of(rank, "notes")));
     if (child.sigterm_at && !holds_sigterm_since_ && is_owed_sigterm(rank)) send_sigterm(child);
     const auto stop = child.stop_watch.verdict();
-    const std::uint64_t word = stop ? stop->count() + 1 : 0;
-    if (std::exchange(child.told_stop, word) != word)
-      link_.send({Kind::stopped, rank, child.number, 0, word});
+    const decltype(child.told_stop) word(child.stop_watch.crash(), stop ? stop->count() + 1 : 0);
+    if (std::exchange(child.told_stop, word) != word) tell_stop(rank, child);
   }
   if (Clock::now() >= next_mending_) {
     mend_files();

@@ -63,7 +63,7 @@ class HostRanks {
     std::optional<Clock::time_point> sigterm_at{};  ///< By any way.
     bool was_sent_sigterm = false;
     StopWatch stop_watch{};
-    std::uint64_t told_stop = 0;
+    std::pair<std::uint32_t, std::uint64_t> told_stop{};  ///< See `Message::Kind::stopped`.
     wire::Work told_work{};
   };
 
@@ -88,6 +88,7 @@ class HostRanks {
   static void send_sigterm(Child& child);
   [[nodiscard]] std::filesystem::path notice_file() const { return guardian_.scratch() / "notice"; }
   void kill(Rank rank);
+  void tell_stop(Rank rank, const Child& child);
   void report_end(Rank rank, const Exit& exit);
   void report_work();
   [[nodiscard]] bool heeds_notices(Rank rank);

@@ -88,6 +88,11 @@ std::optional<std::chrono::milliseconds> RankSet::stop_of(Rank rank) {
   return slot.stop_watch.verdict();
 }
 
+int RankSet::crash_of(Rank rank) {
+  if (!ending_of(rank)) stop_of(rank);
+  return slots_[rank].stop_watch.crash();
+}
+
 /// A restart that has failed leaves no process.
 void RankSet::kill(Rank rank) {
   if (slots_.at(rank).process) slots_[rank].process->signal(SIGKILL);

@@ -43,6 +43,7 @@ class RankSet final : public Ranks {
 
   std::optional<Ending> ending_of(Rank rank) override;
   std::optional<std::chrono::milliseconds> stop_of(Rank rank) override;
+  int crash_of(Rank rank) override;
   void kill(Rank rank) override;
   void pass_on(int signal_number, bool ends_the_job) override;
   membership::MayFinish finish_gate() override;

@@ -53,6 +53,7 @@ struct Message {
     // From an agent.
     output,     ///< Of that process and stream. An empty text ends it.
     stopped,    ///< `number` is that of `Ranks::stop_of` plus one, or 0 if the process runs again.
+                ///< `stream` is that of `Ranks::crash_of`.
     ended,      ///< The text is its `Ending`.
     unreached,  ///< The command for `start_agent` has ended. After a goodbye, the text is its
                 ///< `Exit`.

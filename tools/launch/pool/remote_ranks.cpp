@@ -134,6 +134,11 @@ std::optional<std::chrono::milliseconds> RemoteRanks::stop_of(Rank rank) {
   return agents_.is_heard(state.berth.place) ? state.stop : std::nullopt;
 }
 
+int RemoteRanks::crash_of(Rank rank) {
+  const std::scoped_lock lock(agents_.mutex());
+  return agents_.is_heard(ranks_[rank].berth.place) ? ranks_[rank].crash : 0;
+}
+
 void RemoteRanks::kill(Rank rank) {
   const std::scoped_lock lock(agents_.mutex());
   ranks_[rank].is_killed = true;
@@ -233,6 +238,7 @@ void RemoteRanks::take(Place place, const Message& message) {
     if (message.kind == Kind::stopped && council_)
       agents_.send(place, {Kind::kill, message.rank, message.process});
   } else if (message.kind == Kind::stopped) {
+    ranks_[message.rank].crash = static_cast<int>(message.stream);
     ranks_[message.rank].stop.reset();
     if (message.number > 0) ranks_[message.rank].stop.emplace(message.number - 1);
   } else if (message.kind == Kind::ended) {

@@ -43,6 +43,7 @@ class RemoteRanks final : public Ranks {
   void resume(unsigned count) override { resumes_ = count; }
   std::optional<Ending> ending_of(Rank rank) override;
   std::optional<std::chrono::milliseconds> stop_of(Rank rank) override;
+  int crash_of(Rank rank) override;
   void kill(Rank rank) override;
   void pass_on(int signal_number, bool ends_the_job) override;
   membership::MayFinish finish_gate() override;
@@ -138,6 +139,7 @@ class RemoteRanks final : public Ranks {
     std::uint64_t heard_at_start = 0;  ///< See `Agents::heard_from`.
     /// Its agent has not been heard since before the order to start, so it gives that no vote.
     bool is_held_up = false;
+    int crash = 0;
     bool has_moved = false;  ///< Since its last start.
 
     static auto fields(auto& m) {

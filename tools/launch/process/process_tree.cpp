@@ -1,5 +1,6 @@
 #include "launch/process/process_tree.hpp"
 
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -36,6 +37,25 @@ bool is_stopped(pid_t process) {
   const std::string line = contents_of(folder_of(process) / "stat");
   const std::size_t name_end = line.rfind(") ");
   return name_end != std::string::npos && line[name_end + 2] == 'T';
+}
+
+/// A process keeps its sockets while it dumps its core, and while the kernel frees its memory.
+/// Before Linux 5.16, a dump's signal is not shown.
+int signal_that_ends(pid_t process) {
+  const std::string line = contents_of(folder_of(process) / "stat");
+  const auto fields =
+      bootstrap::split(bootstrap::trim(std::string_view(line).substr(line.rfind(')') + 1)), ' ');
+  // As proc(5) counts them.
+  const auto field = [&](std::size_t number) {
+    return number - 3 < fields.size()
+               ? bootstrap::parse_number<unsigned>(fields[number - 3]).value_or(0)
+               : 0;
+  };
+  constexpr unsigned exiting = 4;  // The kernel's PF_EXITING.
+  const auto signal = static_cast<int>(WTERMSIG(field(52)));
+  if (contents_of(folder_of(process) / "status").find("CoreDumping:\t1") != std::string::npos)
+    return signal != 0 ? signal : SIGKILL;
+  return (field(9) & exiting) != 0 ? signal : 0;
 }
 
 bool has_a_node(pid_t process) {
@@ -106,6 +126,7 @@ void StopWatch::look(pid_t child, const bootstrap::Notes& noted) {
   next_look_ = Clock::now() + period;
   const std::string stop = is_proc_ours() ? stop_below(child, noted.process) : "";
   const bool has_stayed = std::exchange(last_stop_, stop) == stop && !stop.empty();
+  crash_ = is_proc_ours() ? signal_that_ends(noted.process != 0 ? noted.process : child) : 0;
   verdict_ = has_stayed ? std::optional(noted.peer_timeout) : std::nullopt;
 }
 

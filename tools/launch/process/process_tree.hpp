@@ -19,7 +19,7 @@ std::set<pid_t> groups_in(const std::set<pid_t>& sessions);
 /// False for one that has ended, even if nobody has reaped it.
 bool is_running(pid_t process);
 
-/// Tells a rank's parent whether a signal keeps it stopped.
+/// Tells a rank's parent whether a signal keeps it stopped, or is slow to end it.
 ///
 /// That is so if the signal has stopped the parent's child, or a descendant that has or had a node.
 /// A script that works may keep another child stopped, so that counts only while the script has no
@@ -32,11 +32,14 @@ class StopWatch {
   void look(pid_t child, const bootstrap::Notes& noted);
   /// As `Ranks::stop_of`.
   [[nodiscard]] std::optional<std::chrono::milliseconds> verdict() const { return verdict_; }
+  /// As `Ranks::crash_of`.
+  [[nodiscard]] int crash() const { return crash_; }
 
  private:
   Clock::time_point next_look_{};
   std::string last_stop_;
   std::optional<std::chrono::milliseconds> verdict_;
+  int crash_ = 0;
 };
 
 }  // namespace landfall::launch

@@ -213,7 +213,10 @@ void Supervisor::add_the_retired(std::vector<Ending>& ended) {
         std::erase_if(ended, [&](const Ending& end) { return end.rank == rank; }) > 0;
     if (cause == Cause::drained && !has_ended && lets_it_exit(rank)) continue;
     leaving_since_.erase(rank);
-    ended.push_back({rank, {.code = EXIT_FAILURE}, *cause});
+    // A crash that has taken so long is no fault of its host.
+    const int crash = cause == Cause::retired ? ranks_.crash_of(rank) : 0;
+    ended.push_back(crash != 0 ? Ending{rank, {128 + crash, crash}}
+                               : Ending{rank, {.code = EXIT_FAILURE}, *cause});
     ranks_.kill(rank);
   }
 }
