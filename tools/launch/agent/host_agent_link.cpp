@@ -160,8 +160,7 @@ void Agent::end_call(bootstrap::Outcome& outcome, bool was_closed) {
   if (is_foreign && !is_welcome_ && !link_.is_open() && silence_ > longest_lull)
     give_up("does not take this agent");
   // A closed carrier and a refused call may both be a firewall's work.
-  const bool has_gone =
-      was_closed && (is_foreign || (lifeline_ && lifeline_->has_ended_in_order()));
+  const bool has_gone = was_closed && lifeline_ && lifeline_->has_ended_in_order();
   if (succession_ && has_voters()) {
     if (has_gone) succession_->note_gone();
     return;

@@ -177,7 +177,7 @@ class Agents {
     bool is_summoned = false;  ///< Since the last trial.
     bool is_pausing = false;   ///< After a start that has failed.
     std::optional<Clock::time_point> next_try{};
-    std::set<std::string, std::less<>> complaints{};  ///< What its starts have printed so far.
+    std::set<std::string, std::less<>> complaints{};  ///< Of its starts, so as not to repeat them.
     bool has_served = false;                          ///< Whether any agent has been there.
     bool has_stayed_away = false;                     ///< For as long as a `join` waits.
   };
@@ -194,6 +194,13 @@ class Agents {
     std::optional<std::string> login{};
 
     static auto fields(auto& m) { return std::tie(m.name, m.login); }
+  };
+
+  struct KeptOffice {
+    std::uint64_t term = 0;
+    Place place = 0;
+
+    static auto fields(auto& m) { return std::tie(m.term, m.place); }
   };
 
   struct Caller {
@@ -214,7 +221,7 @@ class Agents {
   void take_lifeline(Caller& caller, const Message& message);
   void send_pulse(Seat& seat) const;
   void look_for_an_outage(Clock::duration since_last_look);
-  [[nodiscard]] static bool has_proved_its_end(const Seat& seat);
+  [[nodiscard]] bool has_proved_its_end(Place place) const;
   [[nodiscard]] bool has_been_silent_too_long(const Seat& seat) const;
   void look_at(Place place, Clock::duration since_last_look);
 
@@ -251,6 +258,8 @@ class Agents {
   std::uint64_t next_key_ = std::uint64_t{1} << 32;
   std::optional<Process> step_;
   std::optional<Clock::time_point> last_came_at_;
+  KeptOffice last_office_;
+  bool has_last_supervisor_ended_ = false;  ///< By an agent's word.
   bool is_any_lost_ = false;
   std::optional<Clock::duration> outage_;  ///< For how long most agents have been silent.
   Clock::time_point next_pulse_{};

@@ -73,8 +73,8 @@ void Agents::read_start(Place place) {
     if (!is_present(place)) take_hello(carrier, message);
   };
   const auto on_error = [&](std::string_view line) {
-    if (is_present(place) || seat.complaints.emplace(line).second)
-      handlers_.on_text(place, 1, line);
+    const bool is_new = is_present(place) || seat.complaints.emplace(line).second;
+    if (is_new || !seat.next_try) handlers_.on_text(place, 1, line);
   };
   note_heard(
       place, carrier,
