@@ -21,6 +21,8 @@ namespace {
 constexpr std::string_view line_start = "landfall-agent:";
 /// Above that of a setup with the largest hosts file.
 constexpr std::size_t longest_line_bytes = 64 << 20;
+/// A longer message, such as an old job's ledger, goes in pieces.
+constexpr std::size_t longest_piece_bytes = 1 << 20;
 
 struct Header {
   std::uint64_t sent;
@@ -34,12 +36,18 @@ struct Header {
   std::uint32_t stream;
 };
 
-/// Empty for a line of this `reader`'s own, as a terminal on the way may echo.
-std::optional<Message> decode(std::string_view line, std::uint64_t reader) {
+std::string bytes_of(const Message& message, std::uint64_t author) {
   std::string bytes;
-  line = bootstrap::trim(line);
-  if (!absl::Base64Unescape({line.data(), line.size()}, &bytes) || bytes.size() < sizeof(Header))
-    return std::nullopt;
+  wire::append(bytes, wire::bytes_of(Header{message.sent, message.received, message.number,
+                                            message.text.size(), author, message.kind, message.rank,
+                                            message.process, message.stream}));
+  bytes += message.text;
+  return bytes;
+}
+
+/// Empty for a message of this `reader`'s own, as a terminal on the way may echo.
+std::optional<Message> message_in(const std::string& bytes, std::uint64_t reader) {
+  if (bytes.size() < sizeof(Header)) return std::nullopt;
   const auto header = wire::load<Header>(std::as_bytes(std::span(bytes)));
   if (header.text_bytes != bytes.size() - sizeof header || header.author == reader)
     return std::nullopt;
@@ -78,11 +86,19 @@ Carrier::Carrier(os::Descriptor input, os::Descriptor output)
 }
 
 std::string Carrier::line_of(const Message& message, std::uint64_t author) {
+  return std::string(line_start) + absl::Base64Escape(bytes_of(message, author)) + '\n';
+}
+
+/// A message of which a piece is damaged is dropped, as a damaged line is.
+std::optional<Message> Carrier::decode(std::string_view line) {
   std::string bytes;
-  wire::append(bytes, wire::bytes_of(Header{message.sent, message.received, message.number,
-                                            message.text.size(), author, message.kind, message.rank,
-                                            message.process, message.stream}));
-  return std::string(line_start) + absl::Base64Escape(bytes + message.text) + '\n';
+  line = bootstrap::trim(line);
+  if (!absl::Base64Unescape({line.data(), line.size()}, &bytes)) return std::nullopt;
+  std::optional<Message> message = message_in(bytes, author_);
+  if (!message || message->kind != Message::Kind::piece) return message;
+  if (message->number == 0) pieces_.clear();
+  if (message->number == pieces_.size()) pieces_ += message->text;
+  return message->stream == 0 ? std::nullopt : message_in(std::exchange(pieces_, {}), author_);
 }
 
 void Carrier::watch(const Poller& poller, std::uint64_t key) const {
@@ -102,14 +118,25 @@ void Carrier::use_as_a_lifeline() const {
 
 void Carrier::send(const Message& message) {
   if (is_closed()) return;
-  unsent_ += line_of(message, author_);
-  write();
+  if (message.text.size() <= longest_piece_bytes) {
+    unsent_ += line_of(message, author_);
+    return write();
+  }
+  const std::string bytes = bytes_of(message, author_);
+  for (std::size_t at = 0; at < bytes.size(); at += longest_piece_bytes) {
+    unsent_ += line_of({.kind = Message::Kind::piece,
+                        .stream = at + longest_piece_bytes >= bytes.size() ? 1U : 0U,
+                        .number = at,
+                        .text = bytes.substr(at, longest_piece_bytes)},
+                       author_);
+    write();
+  }
 }
 
 /// An error drops the bytes. What has happened shows in the input.
 void Carrier::write() {
   const int file = (output_ ? output_ : input_).get();
-  std::string_view rest = unsent_;
+  std::string_view rest = std::string_view(unsent_).substr(written_);
   while (!rest.empty()) {
     ssize_t count = ::send(file, rest.data(), rest.size(), MSG_NOSIGNAL);
     if (count < 0 && errno == ENOTSOCK) count = ::write(file, rest.data(), rest.size());
@@ -117,7 +144,9 @@ void Carrier::write() {
     has_failed_ |= count < 0;
     rest.remove_prefix(count < 0 ? rest.size() : count);
   }
-  unsent_.erase(0, unsent_.size() - rest.size());
+  written_ = unsent_.size() - rest.size();
+  // Moving the rest after each write would take time by the square of a long message's size.
+  if (written_ >= rest.size()) unsent_.erase(0, std::exchange(written_, 0));
   if (unsent_.empty()) unsent_.shrink_to_fit();  // Each of thousands may have had the whole ledger.
 }
 
@@ -144,8 +173,7 @@ std::size_t Carrier::work(const std::function<void(const Message&)>& on_message,
       const std::size_t at = line.find(line_start);
       if (on_text && at > 0) on_text(line.substr(0, at));
       if (at == std::string_view::npos) continue;
-      if (const auto message = decode(line.substr(at + line_start.size()), author_))
-        on_message(*message);
+      if (const auto message = decode(line.substr(at + line_start.size()))) on_message(*message);
     }
     received_.erase(0, begin);
   }
@@ -156,6 +184,7 @@ void Carrier::close() {
   input_ = {};
   output_ = {};
   unsent_.clear();
+  written_ = 0;
 }
 
 void Link::attach(std::shared_ptr<Carrier> carrier) {

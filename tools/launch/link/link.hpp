@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -31,6 +32,7 @@ struct Message {
     file,      ///< Of a detached job's folder. The first line of the text is its name.
     refusal,   ///< The text says why. The agent ends, with its ranks. `number` names the sender's
                ///< launch, if that is not the agent's.
+    piece,     ///< Of a long message, at the offset `number`. `stream` marks the last.
     goodbye,   ///< On the streams that ssh gave an agent, once it has had `over`.
 
     // To an agent.
@@ -131,12 +133,15 @@ class Carrier {
 
  private:
   void write();
+  std::optional<Message> decode(std::string_view line);
 
   os::Descriptor input_;
   os::Descriptor output_;
   std::uint64_t author_;  ///< Marks what this end has sent.
   std::string received_;
+  std::string pieces_;
   std::string unsent_;
+  std::size_t written_ = 0;  ///< Of `unsent_`.
   bool has_read_the_end_ = false;
   bool has_failed_ = false;  ///< A write has used up the error.
 };

@@ -98,7 +98,11 @@ class Search {
       witnesses_.insert(hello.place);
     } else {
       caller.send({.kind = Kind::refusal, .text = other_layout});
-      has_refused_ = true;
+      if (!std::exchange(has_refused_, true)) {
+        print_whole(stderr,
+                    "landfall: an agent has been refused, since its command, hosts file or options "
+                    "differ from this one's; the job waits for another on that host\n");
+      }
     }
   }
 
