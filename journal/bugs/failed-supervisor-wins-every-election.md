@@ -12,6 +12,9 @@ waits longer than an orphan that had no sign of the end, and longer for each end
 as an end: otherwise a host that is going would beat a failed one again and again. If none has served for 24 s, a winner ends the
 job. Only a winner may, since an agent that is cut off would write a status for a job that runs.
 
+Nobody defers to an agent that has no ledger either. The simulator showed that a rebooted first host, which answers but cannot stand,
+let the failed one win three times.
+
 **Cost.** Each such host delays a takeover by up to 3 s. A fault that stops supervisors on all hosts ends the job after 24 s,
 although it might pass.
 

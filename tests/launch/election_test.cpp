@@ -228,7 +228,8 @@ TEST(Elections, PassOverHostsOnWhichNoSupervisorStarts) {
     Cluster cluster(8, seed);
     cluster.run(1s);
     const std::vector<Place> order = in_order(8);
-    cluster.power_off(order[0]);
+    // The first host's new agent answers, but has no ledger to stand with.
+    seed % 2 == 0 ? cluster.power_off(order[0]) : cluster.boot(order[0]);
     for (const Place i : {1, 2}) cluster.spoil(order[i]);
     EXPECT_LT(cluster.run(60s, 1), 12s) << "seed " << seed;
     EXPECT_EQ(cluster.terms(), 3) << "seed " << seed;

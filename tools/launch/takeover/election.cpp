@@ -63,7 +63,7 @@ Clock::time_point Election::stands_from() const {
 Answer Election::answer(const Question& question, Clock::time_point now) {
   learn_of(question.office, now);
   Answer answer{office_, life_, term_, ledger_.position(), is_orphan(now)};
-  answer.stands_last = own_ends_ > 0 && now < stands_from();
+  answer.stands_last = ledger_.voters().empty() || (own_ends_ > 0 && now < stands_from());
   if (question.office.launch != office_.launch) return answer;
   is_over_ |= question.ends_the_job && question.claim >= term_;
   // On crowded hosts, many may have taken slow predecessors for dead.

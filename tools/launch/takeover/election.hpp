@@ -31,7 +31,7 @@ struct Answer {
   bool is_orphan = false;
   bool has_voted = false;
   std::vector<Record> records{};
-  bool stands_last = false;
+  bool stands_last = false;  ///< Or not at all. Nobody leaves the matter to it.
 
   static auto fields(auto& m) {
     return std::tie(m.office, m.life, m.term, m.position, m.is_orphan, m.has_voted, m.records,
