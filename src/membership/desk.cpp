@@ -349,7 +349,7 @@ bool Desk::is_settled(const Job& job) const {
 
 bool Desk::misses_a_part(Clock::time_point now) const {
   return std::ranges::any_of(
-      seats_, [now](const auto& each) { return each.second.last_copies.misses_a_part(now); });
+      seats_, [now](const auto& each) { return each.second.last_copies.may_miss_a_part(now); });
 }
 
 bool Desk::may_announce(const Job& job) const {

@@ -50,7 +50,7 @@ class Desk {
   [[nodiscard]] bool is_obsolete() const { return is_obsolete_; }
   /// Whether the ranks have all of its entries, or none is left.
   [[nodiscard]] bool is_settled(const Job& job) const;
-  /// As `LastCopies::misses_a_part`, for any job.
+  /// As `LastCopies::may_miss_a_part`, for any job.
   [[nodiscard]] bool misses_a_part(Clock::time_point now) const;
   [[nodiscard]] bool may_announce(const Job& job) const;
   [[nodiscard]] std::uint64_t identity() const { return identity_; }

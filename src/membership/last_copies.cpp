@@ -16,6 +16,7 @@ bool LastCopies::is_of_the_last(const wire::KeptCopies& copies) const {
 void LastCopies::take(const wire::Member& sender, wire::ViewReport& report, Clock::time_point now) {
   Holder& holder = holders_[sender.rank];
   holder = {sender.life, now, std::exchange(report.copies, {}).value_or(wire::KeptCopies{})};
+  if (report.is_over) ended_view_ = std::max(ended_view_, report.view);
   if (!is_of_the_last(holder.copies)) return;
   known_ = {holder.copies.view, holder.copies.number, holder.copies.all_parts};
   longest_timeout_ = std::max<Clock::duration>(longest_timeout_,
@@ -34,6 +35,12 @@ bool LastCopies::misses_a_part(Clock::time_point now, const Roster& going) const
       kept.insert(holder.copies.parts.begin(), holder.copies.parts.end());
   }
   return kept.size() < known_.all_parts;
+}
+
+bool LastCopies::may_miss_a_part(Clock::time_point now) const {
+  const bool is_untold = job_.checkpoint() && !job_.is_past_its_work() && job_.is_view_whole() &&
+                         ended_view_ < job_.view().number;
+  return is_untold || misses_a_part(now);
 }
 
 bool LastCopies::hold_back(const Entry& entry, Clock::time_point now) {

@@ -24,6 +24,8 @@ class LastCopies {
   void take(const wire::Member& sender, wire::ViewReport& report, Clock::time_point now);
   /// Whether some part of the last checkpoint is with no rank that is heard and not `going`.
   [[nodiscard]] bool misses_a_part(Clock::time_point now, const Roster& going = {}) const;
+  /// The same, or whether the ranks have yet to say. They list their copies once the view is over.
+  [[nodiscard]] bool may_miss_a_part(Clock::time_point now) const;
   /// Whether an entry that could be made now must wait. That is so for a retirement of processes
   /// that may still run and may have a last copy, until it has been due for `longest_outage`. A
   /// time in which the keeper lacks a majority begins that anew.
@@ -42,6 +44,7 @@ class LastCopies {
   std::vector<Holder> holders_{job_.size()};
   /// With no parts. It shows that a checkpoint is in memory, even once all who said so are silent.
   wire::KeptCopies known_;
+  std::uint64_t ended_view_ = 0;  ///< The last that a rank has reported as over.
   Clock::duration longest_timeout_{};
   Clock::time_point due_since_{};
   std::optional<Clock::time_point> last_due_at_;

@@ -62,7 +62,7 @@ class LaunchLog {
   [[nodiscard]] const membership::Job* job() const {
     return log_->jobs().empty() ? nullptr : &log_->jobs().back();
   }
-  /// Whether the keeper finds some part of a checkpoint in memory with no rank that it hears.
+  /// Whether some part of a checkpoint in memory may be with no rank that the keeper hears.
   [[nodiscard]] bool misses_a_part() const { return *misses_a_part_; }
   /// Whether the keeper or the user has retired the rank since `retire` was last called for it.
   [[nodiscard]] bool is_retired_by_others(Rank rank) const;

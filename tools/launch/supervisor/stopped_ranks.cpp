@@ -13,7 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto period = 500ms;
-/// With the time that it takes to see a stop, any peer has lost the process by then.
+/// At the default timeout, with the time that it takes to see a stop, any peer has lost the process
+/// by then.
 constexpr auto beyond_timeout = 2500ms;
 
 }  // namespace
