@@ -12,6 +12,7 @@
 #include "launch/commands/remote_job.hpp"
 #include "launch/commands/task_job.hpp"
 #include "launch/output/output_folder.hpp"
+#include "launch/process/inheritance.hpp"
 #include "launch/process/job_id.hpp"
 #include "launch/shaping/link_rate.hpp"
 #include "launch/shaping/path_options.hpp"
@@ -79,7 +80,13 @@ launch::Reach reach_of(const RunArguments& arguments) {
           arguments.detached_in};
 }
 
+void become_a_launcher() {
+  launch::forget_outer_job();
+  launch::leave_orphans_to_a_parent();
+}
+
 int run(const RunArguments& given) {
+  become_a_launcher();
   RunArguments arguments = given;
   if (!arguments.hosts_file && arguments.ranks == 0) throw CLI::RequiredError("-n");
   if (!arguments.detached_in.empty()) {
@@ -111,6 +118,7 @@ int run(const RunArguments& given) {
 
 int be_an_agent(const RunArguments& arguments) {
   if (arguments.link_format == launch::link_of_supervisor) return launch::serve_as_supervisor();
+  become_a_launcher();
   if (!arguments.link_format.empty()) {
     if (arguments.link_format != launch::link_format)
       throw std::runtime_error("this host has another release of Landfall than the launcher");
@@ -127,6 +135,7 @@ int be_an_agent(const RunArguments& arguments) {
 }
 
 int supervise(const RunArguments& arguments) {
+  become_a_launcher();
   return launch::supervise_tasks(
       {arguments.program, arguments.job_dir, arguments.ranks, arguments.restarts_per_task});
 }
