@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -9,6 +11,7 @@
 #include <charconv>
 #include <csignal>
 #include <cstdlib>
+#include <fstream>
 #include <tuple>
 
 #include "bootstrap/environment.hpp"
@@ -19,17 +22,19 @@ namespace landfall::bootstrap {
 namespace {
 
 constexpr int digit_base = 32;
-/// Of the five lines about the present program. They are overwritten, which a full disk allows.
-constexpr std::size_t own_bytes = 56;
-constexpr std::size_t most_bytes = 64 << 10;
+constexpr unsigned most_start_marks = 10'000'000;
 
 // A note may be left while memory is short or the process exits, so nothing here allocates or has
 // a destructor.
 std::atomic<const char*> path = nullptr;
+std::atomic<int> board = -1;
+std::atomic<ino_t> board_inode = 0;
+std::atomic<off_t> own_offset = -1;
 std::atomic<std::uint64_t> own_life = 0;
 std::atomic<unsigned> own_sum = 0;
 std::atomic<int> own_status = 0;
 std::atomic<pid_t> own_process = 0;
+std::atomic<unsigned> own_start = 0;
 std::atomic<std::int64_t> own_timeout_ms = 0;
 
 unsigned without_the_hidden(unsigned sum) {
@@ -44,62 +49,134 @@ char one_digit(unsigned sum) {
   return digit;
 }
 
-os::Descriptor open_notes() {
-  // A forked child does not speak for the rank.
-  if (path == nullptr || own_process != ::getpid()) return {};
-  return os::open_own_file(path, O_RDWR | O_CREAT);
+/// The descriptor may have been closed, and its number used again.
+bool has_board() {
+  struct stat status {};
+  return ::fstat(board, &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink == 0 &&
+         status.st_ino == board_inode;
 }
 
-void write_notes() {
-  const os::Descriptor file = open_notes();
-  if (!file) return;
+/// `opened` gets the descriptor if it is not the board's.
+int open_notes(os::Descriptor& opened) {
+  if (board >= 0) return has_board() ? board.load() : -1;
+  return (opened = os::open_own_file(path, O_RDWR | O_CREAT)).get();
+}
+
+void write_to(int file) {
   // Another thread's write may be overtaken, so each goes on until it has written the latest.
   for (std::pair written(~0U, 0); written != std::pair(own_sum.load(), own_status.load());) {
     written = {own_sum, own_status};
-    std::array<char, own_bytes> text{};
-    fmt::format_to_n(text.data(), text.size(), "{}{:016x}\n{:<10}\n{:<20}\n{}\n{:<3}\n",
+    std::array<char, note_record_bytes> text{};
+    fmt::format_to_n(text.data(), text.size(), "{}{:016x}\n{:<10}\n{:<20}\n{}\n{:<3}\n{:<7}\n",
                      one_digit(written.first), own_life.load(), own_process.load(),
-                     own_timeout_ms.load(), written.first / digit_base, written.second);
-    std::ignore = ::pwrite(file.get(), text.data(), text.size(), 0);
+                     own_timeout_ms.load(), written.first / digit_base, written.second,
+                     own_start.load());
+    std::ignore = ::pwrite(file, text.data(), text.size(), own_offset);
   }
 }
 
-/// Keeps the failure of the script's last program. False if that program is still running.
-bool succeed_last_program() {
-  const os::Descriptor file = open_notes();
-  std::string text(most_bytes, '\0');
-  text.resize(std::max<ssize_t>(::read(file.get(), text.data(), text.size()), 0));
-  const Notes last = Notes::parse(text);
-  if (!last.has_failed()) return true;
-  // In containers, one program after the other may have the same process id.
-  if (last.process != ::getpid() && ::kill(last.process, 0) == 0) return false;
-  const std::string line = fmt::format("{:016x} {}\n", last.life, last.status);
-  const auto end = static_cast<off_t>(std::max(text.size(), own_bytes));
-  if (text.size() + line.size() <= most_bytes)
-    std::ignore = ::pwrite(file.get(), line.data(), line.size(), end);
-  return true;
+void write_notes() {
+  // A forked child does not speak for the rank.
+  if (own_offset < 0 || own_process != ::getpid()) return;
+  os::Descriptor opened;
+  if (const int file = open_notes(opened); file >= 0) write_to(file);
+}
+
+/// In containers, one program after the other may have the same process id. 0 without /proc.
+unsigned mark_of_own_start() {
+  std::string line;
+  std::getline(std::ifstream("/proc/self/stat"), line);
+  const std::string after_the_name = line.substr(line.rfind(')') + 1);
+  const std::vector<std::string_view> fields = split(trim(after_the_name), ' ');
+  constexpr std::size_t start_time = 19;
+  if (fields.size() <= start_time) return 0;
+  return parse_number<std::uint64_t>(fields[start_time]).value_or(0) % (most_start_marks - 1) + 1;
+}
+
+struct Record {
+  Notes notes{};
+  unsigned start = 0;
+};
+
+Record parse_record(std::string_view text) {
+  Record record;
+  Notes& notes = record.notes;
+  if (text.empty() || text.front() == '\0') return record;
+  std::from_chars(text.begin(), text.begin() + 1, notes.sum, digit_base);
+  const std::vector<std::string_view> lines = split(text.substr(1), '\n');
+  const auto number_in = [&](std::size_t line) {
+    return line < lines.size() ? parse_number<std::int64_t>(trim(lines[line])).value_or(0) : 0;
+  };
+  if (!lines.empty()) std::from_chars(lines[0].begin(), lines[0].end(), notes.life, 16);
+  notes.process = static_cast<int>(number_in(1));
+  notes.peer_timeout = std::chrono::milliseconds(number_in(2));
+  notes.sum += number_in(3) * digit_base;
+  notes.status = static_cast<int>(number_in(4));
+  record.start = number_in(5);
+  return record;
+}
+
+/// Returns where this rank's records begin.
+off_t find_board() {
+  board = -1;
+  const std::string text = launchers_variable(notes_board_variable);
+  const std::vector<std::string_view> words = split(text, ':');
+  if (words.size() != 3) return 0;
+  board = parse_number<int>(words[0]).value_or(-1);
+  board_inode = parse_number<ino_t>(words[1]).value_or(0);
+  const std::uint64_t offset = parse_number<std::uint64_t>(words[2]).value_or(0);
+  rlimit size{};
+  ::getrlimit(RLIMIT_FSIZE, &size);
+  if (has_board() && offset + most_note_bytes <= size.rlim_cur) return static_cast<off_t>(offset);
+  board = -1;
+  return 0;
+}
+
+/// Which of the records is to be this process's. Empty for a tool of a program that is running.
+std::optional<std::size_t> choose_record(std::string_view records, bool is_alone) {
+  const std::size_t count =
+      (records.find_last_not_of('\0') + note_record_bytes) / note_record_bytes;
+  if (count == 0) return 0;
+  const auto [last, start] = parse_record(records.substr((count - 1) * note_record_bytes));
+  const bool has_own_id = last.process == own_process;
+  // An earlier image of this process has not failed, since it has come to this one.
+  if (!last.has_failed() || (has_own_id && start == own_start && start != 0)) return count - 1;
+  if (is_alone && !has_own_id && ::kill(last.process, 0) == 0) return std::nullopt;
+  return std::min(count, most_note_bytes / note_record_bytes - 1);
+}
+
+void take_a_record(bool is_alone) {
+  own_offset = -1;
+  path = std::getenv(notes_variable);  // NOLINT(concurrency-mt-unsafe): we never set one
+  if (path == nullptr || *path == '\0') return;
+  own_start = mark_of_own_start();
+  const off_t first = find_board();
+  os::Descriptor opened;
+  const int file = open_notes(opened);
+  struct flock lock {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = first, .l_len = most_note_bytes, .l_pid = 0
+  };
+  TEMP_FAILURE_RETRY(::fcntl(file, F_SETLKW, &lock));
+  std::string records(most_note_bytes, '\0');
+  std::ignore = ::pread(file, records.data(), records.size(), first);
+  if (const std::optional<std::size_t> index = choose_record(records, is_alone)) {
+    own_offset = first + static_cast<off_t>(*index * note_record_bytes);
+    write_to(file);
+  }
+  lock.l_type = F_UNLCK;
+  ::fcntl(file, F_SETLK, &lock);
 }
 
 }  // namespace
 
 Notes Notes::parse(std::string_view text) {
   Notes notes;
-  if (text.empty()) return notes;
-  std::from_chars(text.begin(), text.begin() + 1, notes.sum, digit_base);
-  const std::vector<std::string_view> lines = split(text.substr(1), '\n');
-  std::from_chars(lines[0].begin(), lines[0].end(), notes.life, 16);
-  if (lines.size() < 3) return notes;
-  notes.process = parse_number<int>(trim(lines[1])).value_or(0);
-  notes.peer_timeout =
-      std::chrono::milliseconds(parse_number<std::int64_t>(trim(lines[2])).value_or(0));
-  if (lines.size() > 3) notes.sum += parse_number<unsigned>(lines[3]).value_or(0) * digit_base;
-  if (lines.size() > 4) notes.status = parse_number<int>(trim(lines[4])).value_or(0);
-  for (std::size_t index = 5; index < lines.size(); ++index) {
-    const std::vector<std::string_view> words = split(lines[index], ' ');
-    if (words.size() != 2) continue;
-    Failure& failure = notes.earlier.emplace_back();
-    std::from_chars(words[0].begin(), words[0].end(), failure.life, 16);
-    failure.status = parse_number<int>(words[1]).value_or(0);
+  for (std::size_t at = 0; at < text.size(); at += note_record_bytes) {
+    Notes next = parse_record(text.substr(at, note_record_bytes)).notes;
+    if (next.sum == 0) continue;
+    next.earlier = std::move(notes.earlier);
+    if (notes.has_failed()) next.earlier.push_back({notes.life, notes.status});
+    notes = std::move(next);
   }
   return notes;
 }
@@ -109,14 +186,10 @@ void begin_notes(std::uint64_t life, const Options& options) {
   const bool is_elsewhere = options.job_dir.empty() && options.hosts_file.empty();
   if (is_alone && (is_elsewhere || !launchers_variable(meeting_variable).empty())) return;
   const bool is_new = own_process.exchange(::getpid()) != ::getpid();
-  if (is_new) {
-    path = std::getenv(notes_variable);  // NOLINT(concurrency-mt-unsafe): we never set one
-    if (!succeed_last_program() && is_alone) path = nullptr;
-  }
   own_life = life;
   own_timeout_ms = options.peer_timeout.count();
-  own_sum = 0;
-  leave_note(Note::joined);
+  own_sum = static_cast<unsigned>(Note::joined);
+  is_new ? take_a_record(is_alone) : write_notes();
 }
 
 void note_failure(int status) {

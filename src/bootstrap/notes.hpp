@@ -8,17 +8,24 @@
 
 #include "landfall/options.hpp"
 
-// What a rank tells its launcher beyond its exit status. It goes into a file on the rank's own
-// host, so it needs neither the job's log nor the network. A note that cannot be written is lost.
+// What a rank tells its launcher beyond its exit status. It stays on the rank's own host, so it
+// needs neither the job's log nor the network. A note that cannot be written is lost.
 namespace landfall::bootstrap {
 
-/// A launcher sets it to the file's path.
+/// A launcher sets it to "DESCRIPTOR:INODE:OFFSET" of a file in memory that the rank inherits. No
+/// cleaner, full disk or private TMPDIR touches that.
+inline constexpr const char* notes_board_variable = "LANDFALL_NOTES_BOARD";
+/// And this to the path of a file, for a program whose wrapper has closed that descriptor. If it is
+/// empty, the program leaves no notes at all.
 inline constexpr const char* notes_variable = "LANDFALL_NOTES";
 
-/// The file has one digit in base 32, the sum of these, and then the process's life in hexadecimal.
-/// Its second line is the process id, and its third the `peer_timeout` in milliseconds. The
-/// fourth has the next digit of the sum, and the fifth `Notes::status`. Each further line is one of
-/// `Notes::earlier`.
+/// Each program of a rank's script has a record. It may take over the last, if that has succeeded.
+inline constexpr std::size_t note_record_bytes = 64;
+inline constexpr std::size_t most_note_bytes = 64 * note_record_bytes;
+
+/// A record has one digit in base 32, the sum of these, and then the process's life in hexadecimal.
+/// Its next lines have the process id, the `peer_timeout` in milliseconds, the next digit of the
+/// sum, `Notes::status`, and a mark of when the process began.
 enum class Note : std::uint8_t {
   joined = 1,
   lost_a_peer = 2,  ///< An operation has failed because of another rank.
@@ -34,6 +41,8 @@ struct Notes {
   struct Failure {
     std::uint64_t life = 0;
     std::int64_t status = 0;  ///< 0 if it never called `exit`.
+
+    bool operator==(const Failure&) const = default;
   };
 
   unsigned sum = 0;
@@ -44,6 +53,7 @@ struct Notes {
   /// The programs that the rank's script has gone on after.
   std::vector<Failure> earlier{};
 
+  /// Of the last program. Records that are all zeros are left out.
   static Notes parse(std::string_view text);
   [[nodiscard]] bool has(Note note) const { return (sum & static_cast<unsigned>(note)) != 0; }
   /// For a process that has ended.
@@ -53,8 +63,7 @@ struct Notes {
   static auto fields(auto& m) { return std::tie(m.sum, m.status, m.earlier); }
 };
 
-/// Takes the place of any earlier program of the rank's script, unless this is a tool that the rank
-/// runs as a job of its own.
+/// It does nothing in a tool that the rank runs as a job of its own.
 void begin_notes(std::uint64_t life, const Options& options);
 /// The process is exiting with this status, which is not 0.
 void note_failure(int status);

@@ -184,6 +184,7 @@ TEST(JobStatus, IsZeroOnlyIfEveryFailureWasMadeUpFor) {
       {1, "stage, view, retire 1, view, done, exit 1 0 first-crashed"},
       {0, "--restart, stage, view, retire 1, view, done, exit 1 0 first-crashed"},
       {0, "stage, rejoin 1, exit 1 0 first-crashed"},
+      {1, "stage, view, done, stage, view, exit 1 137 first-crashed restarted, rejoin 1, view"},
       // Whose status it is.
       {3, "join, exit 0 1 lost-a-peer, exit 1 3 joined"},
       {1, "join, exit 0 1 joined, exit 1 3 lost-a-peer"},

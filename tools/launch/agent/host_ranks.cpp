@@ -148,15 +148,19 @@ std::array<os::Descriptor, 2> HostRanks::open_streams(Child& child) const {
 }
 
 void HostRanks::spawn(Rank rank, Child& child) {
+  const std::string board = notes_.clear(rank);
   for (const char* ending : {"notes", "notes.stage", "work"}) fs::remove(file_of(rank, ending));
   const auto childs_ends = open_streams(child);
+  Environment variables = variables_of(rank, child);
+  variables[bootstrap::notes_board_variable] = board;
   child.process.emplace(ProcessSpec{.command = setup_.command,
-                                    .environment = variables_of(rank, child),
+                                    .environment = variables,
                                     .input = setup_.is_task ? STDIN_FILENO : -1,
                                     .registry = guardian_.registry(),
                                     .pid_variable = bootstrap::pid_variable,
                                     .open_outputs = {childs_ends[0].get(), childs_ends[1].get()},
-                                    .has_own_session = true});
+                                    .has_own_session = true,
+                                    .inherited = notes_.descriptor()});
 }
 
 void HostRanks::send_output(Rank rank, Child& child, bool takes_all) {
@@ -210,7 +214,15 @@ void HostRanks::retell() {
   }
   if (is_job_drainable_) link_.send({Kind::drainable});
   for (const auto& [rank, end] : last_ends_) link_.send(end);
-  for (const auto& [rank, child] : children_) tell_stop(rank, child);
+  for (const auto& [rank, child] : children_) {
+    tell_stop(rank, child);
+    if (!child.told_failures.empty()) tell_failures(rank, child);
+  }
+}
+
+/// They still count if this host is lost before the script has ended.
+void HostRanks::tell_failures(Rank rank, const Child& child) {
+  link_.send({Kind::passed_over, rank, child.number, 0, 0, wire::pack(child.told_failures)});
 }
 
 void HostRanks::tell_stop(Rank rank, const Child& child) {
@@ -230,8 +242,8 @@ void HostRanks::report_end(Rank rank, const Exit& exit) {
   Child& child = children_.at(rank);
   send_output(rank, child, /*takes_all=*/true);
   for (const std::uint32_t stream : {0, 1}) send_output({Kind::output, rank, child.number, stream});
-  Ending ending = Ending::of_child(rank, child.process ? child.process->pid() : 0, exit,
-                                   child.notes.read(file_of(rank, "notes")));
+  Ending ending{rank, exit};
+  if (child.process) ending = Ending::of_child(rank, child.process->pid(), exit, notes_of(rank));
   if (child.told_to_end != SIGTERM || !is_owed_sigterm(rank)) ending.note_signal(child.told_to_end);
   const Message end{Kind::ended, rank, child.number, 0, 0, wire::pack(ending)};
   link_.send(end);
@@ -244,15 +256,17 @@ void HostRanks::look_after() {
     auto& [rank, child] = *next++;
     Process& process = child.process.value();
     // A script dies of a SIGTERM for all processes, but its program can still be drained.
-    const bool lives_on = holds_sigterm_since_ &&
-                          process.is_outlived_by(child.notes.read(file_of(rank, "notes")).process);
+    const bool lives_on = holds_sigterm_since_ && process.is_outlived_by(notes_of(rank).process);
     if (const std::optional<Exit> exit = lives_on ? std::nullopt : process.wait_for({})) {
       report_end(Rank{rank}, *exit);
       continue;
     }
     send_output(rank, child, /*takes_all=*/false);
     if (!child.stop_watch.is_due()) continue;
-    child.stop_watch.look(process.pid(), child.notes.read(file_of(rank, "notes")));
+    const bootstrap::Notes notes = notes_of(rank);
+    child.stop_watch.look(process.pid(), notes);
+    if (std::exchange(child.told_failures, notes.earlier) != notes.earlier)
+      tell_failures(rank, child);
     if (child.sigterm_at && !holds_sigterm_since_ && is_owed_sigterm(rank)) send_sigterm(child);
     const auto stop = child.stop_watch.verdict();
     const decltype(child.told_stop) word(child.stop_watch.crash(), stop ? stop->count() + 1 : 0);
@@ -289,7 +303,7 @@ void HostRanks::report_work() {
 }
 
 bool HostRanks::heeds_notices(Rank rank) {
-  return children_.at(rank).notes.read(file_of(rank, "notes")).has(bootstrap::Note::heeds_notices);
+  return notes_of(rank).has(bootstrap::Note::heeds_notices);
 }
 
 bool HostRanks::may_keep_copies() {

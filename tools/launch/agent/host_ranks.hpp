@@ -8,7 +8,7 @@
 #include "launch/link/agent_setup.hpp"
 #include "launch/link/link.hpp"
 #include "launch/process/guardian.hpp"
-#include "launch/process/notes_file.hpp"
+#include "launch/process/notes_board.hpp"
 #include "launch/process/process_tree.hpp"
 #include "os/affinity.hpp"
 #include "wire/work.hpp"
@@ -58,7 +58,7 @@ class HostRanks {
     StartOrder order{};
     std::array<Stream, 2> streams{};
     std::optional<Process> process{};
-    NotesFile notes{};
+    std::vector<bootstrap::Notes::Failure> told_failures{};
     int told_to_end = 0;                            ///< See `Ending`.
     std::optional<Clock::time_point> sigterm_at{};  ///< By any way.
     bool was_sent_sigterm = false;
@@ -87,6 +87,8 @@ class HostRanks {
   bool is_owed_sigterm(Rank rank);
   static void send_sigterm(Child& child);
   [[nodiscard]] std::filesystem::path notice_file() const { return guardian_.scratch() / "notice"; }
+  bootstrap::Notes notes_of(Rank rank) { return notes_.read(rank, file_of(rank, "notes")); }
+  void tell_failures(Rank rank, const Child& child);
   void kill(Rank rank);
   void tell_stop(Rank rank, const Child& child);
   void report_end(Rank rank, const Exit& exit);
@@ -108,6 +110,7 @@ class HostRanks {
   Clock::time_point next_mending_{};
   Clock::time_point next_work_report_{};
   std::size_t cores_ = os::allowed_cores().size();
+  NotesBoard notes_;
   int refusal_ = 0;
   std::optional<Clock::time_point> holds_sigterm_since_;
   std::map<Rank, Child> children_;

@@ -36,9 +36,8 @@ void HostRanks::hold_sigterm() {
 }
 
 bool HostRanks::is_owed_sigterm(Rank rank) {
-  Child& child = children_.at(rank);
-  return !child.was_sent_sigterm &&
-         child.notes.read(file_of(rank, "notes")).has(bootstrap::Note::has_held_sigterm);
+  return !children_.at(rank).was_sent_sigterm &&
+         notes_of(rank).has(bootstrap::Note::has_held_sigterm);
 }
 
 void HostRanks::send_sigterm(Child& child) {

@@ -48,14 +48,15 @@ void RankSet::restart(Rank rank) {
   if (struct stat pipe{}; relay_ && ::stat(slot.pipes[0].path.c_str(), &pipe) == 0)
     slot.spec.environment[output_variable] = name_of_pipe(pipe);
   slot.stop_watch = {};
-  slot.notes = {};
+  slot.spec.environment[bootstrap::notes_board_variable] = notes_.clear(rank);
   slot.process = std::make_unique<Process>(
       ProcessSpec{.command = slot.spec.command,
                   .environment = slot.spec.environment,
                   .output = relay_ ? slot.pipes[0].path : output_file(rank),
                   .errors = relay_ ? slot.pipes[1].path : errors_file(rank),
                   .registry = guardian_.registry(),
-                  .pid_variable = slot.spec.pid_variable});
+                  .pid_variable = slot.spec.pid_variable,
+                  .inherited = notes_.descriptor()});
 }
 
 void RankSet::resume(unsigned count) {
@@ -77,20 +78,23 @@ Process& RankSet::process(Rank rank) const {
 std::optional<Ending> RankSet::ending_of(Rank rank) {
   const std::optional<Exit> exit = process(rank).wait_for({});
   if (!exit) return std::nullopt;
-  return Ending::of_child(rank, process(rank).pid(), *exit,
-                          slots_[rank].notes.read(notes_file(rank)));
+  return Ending::of_child(rank, process(rank).pid(), *exit, notes_.read(rank, notes_file(rank)));
 }
 
 std::optional<std::chrono::milliseconds> RankSet::stop_of(Rank rank) {
   Slot& slot = slots_.at(rank);
   if (slot.stop_watch.is_due())
-    slot.stop_watch.look(process(rank).pid(), slot.notes.read(notes_file(rank)));
+    slot.stop_watch.look(process(rank).pid(), notes_.read(rank, notes_file(rank)));
   return slot.stop_watch.verdict();
 }
 
 int RankSet::crash_of(Rank rank) {
   if (!ending_of(rank)) stop_of(rank);
   return slots_[rank].stop_watch.crash();
+}
+
+std::vector<bootstrap::Notes::Failure> RankSet::earlier_failures_of(Rank rank) {
+  return notes_.read(rank, notes_file(rank)).earlier;
 }
 
 /// A restart that has failed leaves no process.

@@ -13,7 +13,7 @@
 #include "launch/base/ranks.hpp"
 #include "launch/output/local_gate.hpp"
 #include "launch/process/guardian.hpp"
-#include "launch/process/notes_file.hpp"
+#include "launch/process/notes_board.hpp"
 #include "launch/process/process.hpp"
 #include "launch/process/process_tree.hpp"
 
@@ -44,6 +44,7 @@ class RankSet final : public Ranks {
   std::optional<Ending> ending_of(Rank rank) override;
   std::optional<std::chrono::milliseconds> stop_of(Rank rank) override;
   int crash_of(Rank rank) override;
+  std::vector<bootstrap::Notes::Failure> earlier_failures_of(Rank rank) override;
   void kill(Rank rank) override;
   void pass_on(int signal_number, bool ends_the_job) override;
   membership::MayFinish finish_gate() override;
@@ -60,7 +61,6 @@ class RankSet final : public Ranks {
     std::vector<LabelledPipe> pipes;
     std::unique_ptr<Process> process;
     StopWatch stop_watch;
-    NotesFile notes;
     bool has_run = false;
   };
 
@@ -69,6 +69,7 @@ class RankSet final : public Ranks {
 
   Output output_;
   const Guardian& guardian_;
+  NotesBoard notes_;
   std::optional<OutputRelay> relay_;
   std::shared_ptr<LocalGate> gate_ = std::make_shared<LocalGate>(std::vector<LabelledPipe>{});
   std::vector<Slot> slots_;  // Destroyed first, so that the relay gets their last output.

@@ -32,6 +32,8 @@ class Ranks {
   virtual std::optional<std::chrono::milliseconds> stop_of(Rank rank) = 0;
   /// The signal that is slow to end the present process, as during a core dump. Otherwise 0.
   virtual int crash_of(Rank rank) = 0;
+  /// The present process's `Notes::earlier`, as far as they are known.
+  virtual std::vector<bootstrap::Notes::Failure> earlier_failures_of(Rank rank) = 0;
   virtual void kill(Rank rank) = 0;
   /// To every rank. `ends_the_job` says that none need start any more.
   virtual void pass_on(int signal_number, bool ends_the_job) = 0;

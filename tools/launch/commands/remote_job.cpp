@@ -262,8 +262,8 @@ Environment options_for_ranks(Environment environment) {
   environment.erase("LANDFALL_RACK");  // It tells of this host alone.
   // The agent sets most of these. An inherited one would lead into another job.
   for (const char* ours :
-       {"PID", "NOTES", "BERTH", "BERTHS", "RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST",
-        "SECRET_FILE", "RANKS_MEET_AT", "FOUNDERS", "SUCCESSOR", "NOTICE_FILE"}) {
+       {"PID", "NOTES", "NOTES_BOARD", "BERTH", "BERTHS", "RANK", "SIZE", "JOB_DIR", "HOSTS",
+        "HOST_LIST", "SECRET_FILE", "RANKS_MEET_AT", "FOUNDERS", "SUCCESSOR", "NOTICE_FILE"}) {
     const auto found = environment.find(std::string("LANDFALL_") + ours);
     if (found != environment.end()) found->second.clear();
   }

@@ -53,13 +53,14 @@ struct Message {
                   ///< `rank` says whether to store or fetch it, or names another errand.
 
     // From an agent.
-    output,     ///< Of that process and stream. An empty text ends it.
-    stopped,    ///< `number` is that of `Ranks::stop_of` plus one, or 0 if the process runs again.
-                ///< `stream` is that of `Ranks::crash_of`.
-    ended,      ///< The text is its `Ending`.
-    unreached,  ///< The command for `start_agent` has ended. After a goodbye, the text is its
-                ///< `Exit`.
-    said,       ///< That command has printed this line on that stream, after the job's end.
+    output,   ///< Of that process and stream. An empty text ends it.
+    stopped,  ///< `number` is that of `Ranks::stop_of` plus one, or 0 if the process runs again.
+              ///< `stream` is that of `Ranks::crash_of`.
+    passed_over,  ///< The text is that process's `Notes::earlier`.
+    ended,        ///< The text is its `Ending`.
+    unreached,    ///< The command for `start_agent` has ended. After a goodbye, the text is its
+                  ///< `Exit`.
+    said,         ///< That command has printed this line on that stream, after the job's end.
     notice,    ///< The agent has had SIGTERM, and waits for the job to make way. It names its boot.
     leaving,   ///< The agent has been told to end, and starts no more. After SIGTERM it names its
                ///< boot.

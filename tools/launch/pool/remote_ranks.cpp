@@ -139,6 +139,13 @@ int RemoteRanks::crash_of(Rank rank) {
   return agents_.is_heard(ranks_[rank].berth.place) ? ranks_[rank].crash : 0;
 }
 
+std::vector<bootstrap::Notes::Failure> RemoteRanks::earlier_failures_of(Rank rank) {
+  const std::scoped_lock lock(agents_.mutex());
+  const State& state = ranks_[rank];
+  const bool has_notes = state.ending && state.ending->notes.sum != 0;
+  return has_notes ? state.ending->notes.earlier : state.earlier_failures;
+}
+
 void RemoteRanks::kill(Rank rank) {
   const std::scoped_lock lock(agents_.mutex());
   ranks_[rank].is_killed = true;
@@ -241,6 +248,8 @@ void RemoteRanks::take(Place place, const Message& message) {
     ranks_[message.rank].crash = static_cast<int>(message.stream);
     ranks_[message.rank].stop.reset();
     if (message.number > 0) ranks_[message.rank].stop.emplace(message.number - 1);
+  } else if (message.kind == Kind::passed_over) {
+    wire::Decoder{message.text}.take(ranks_[message.rank].earlier_failures);
   } else if (message.kind == Kind::ended) {
     take_end(place, message);
   } else if (message.kind == Kind::work) {

@@ -44,6 +44,7 @@ class RemoteRanks final : public Ranks {
   std::optional<Ending> ending_of(Rank rank) override;
   std::optional<std::chrono::milliseconds> stop_of(Rank rank) override;
   int crash_of(Rank rank) override;
+  std::vector<bootstrap::Notes::Failure> earlier_failures_of(Rank rank) override;
   void kill(Rank rank) override;
   void pass_on(int signal_number, bool ends_the_job) override;
   membership::MayFinish finish_gate() override;
@@ -140,11 +141,12 @@ class RemoteRanks final : public Ranks {
     /// Its agent has not been heard since before the order to start, so it gives that no vote.
     bool is_held_up = false;
     int crash = 0;
+    std::vector<bootstrap::Notes::Failure> earlier_failures{};
     bool has_moved = false;  ///< Since its last start.
 
     static auto fields(auto& m) {
       return std::tie(m.berth, m.process, m.ending, m.resumes, m.is_killed, m.has_berth,
-                      m.is_successor, m.last_process, m.is_held_up);
+                      m.is_successor, m.last_process, m.is_held_up, m.earlier_failures);
     }
   };
 

@@ -101,6 +101,7 @@ void continue_in_new_session(int registry, int failure_pipe) {
   ::sigemptyset(&none);
   ::pthread_sigmask(SIG_SETMASK, &none, nullptr);
 
+  if (spec.inherited >= 0) ::fcntl(spec.inherited, F_SETFD, 0);
   const int input = spec.input >= 0 ? spec.input : ::open("/dev/null", O_RDONLY | O_CLOEXEC);
   if (::dup2(input, STDIN_FILENO) >= 0 &&
       redirect(STDOUT_FILENO, spec.output, spec.open_outputs[0]) &&

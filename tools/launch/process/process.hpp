@@ -25,6 +25,7 @@ struct ProcessSpec {
   /// neither, or `setsid` would put the work in the background and exit with 0. With a `registry`,
   /// it also ends with the thread that has started it.
   bool has_own_session = false;
+  int inherited = -1;  ///< A descriptor that the child keeps.
 };
 
 struct Pipe {

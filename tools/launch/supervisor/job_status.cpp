@@ -167,7 +167,7 @@ JobStatus check_earlier_programs(std::span<const Ending> endings, const History&
                                  const Demands& demands) {
   for (const Ending& ending : endings) {
     for (const bootstrap::Notes::Failure& failure : ending.notes.earlier) {
-      if (!ending.exit.ok() || !is_missed(failure, ending.rank, log, demands)) continue;
+      if (!is_missed(failure, ending.rank, log, demands)) continue;
       return {std::max(static_cast<int>(failure.status), EXIT_FAILURE),
               fmt::format("the script of rank {} went on after a program had failed, so its work "
                           "may be missing",

@@ -100,6 +100,8 @@ bool Supervisor::find_endings() {
     if (phase_ == Phase::running) add_the_retired(ended);
     for (Ending& end : ended) {
       end.locate_in(history());
+      // A process that is retired, or lost with its host, brings no notes.
+      if (end.notes.sum == 0) end.notes.earlier = ranks_.earlier_failures_of(end.rank);
       if (const auto process = predecessor_of(end.rank)) end.generation = process->generation;
     }
   }

@@ -1,0 +1,44 @@
+#include "launch/process/notes_board.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "os/own_files.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using bootstrap::most_note_bytes;
+
+off_t offset_of(Rank rank) { return static_cast<off_t>(rank * most_note_bytes); }
+
+}  // namespace
+
+NotesBoard::NotesBoard() : board_(::memfd_create("landfall-notes", MFD_CLOEXEC)) {}
+
+std::string NotesBoard::clear(Rank rank) {
+  from_files_.erase(rank);
+  struct stat status {};
+  if (::fstat(board_.get(), &status) != 0 ||
+      ::fallocate(board_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset_of(rank),
+                  most_note_bytes) != 0)
+    return {};
+  return fmt::format("{}:{}:{}", board_.get(), status.st_ino, offset_of(rank));
+}
+
+bootstrap::Notes NotesBoard::read(Rank rank, const std::filesystem::path& file) {
+  std::string records(most_note_bytes, '\0');
+  std::ignore = ::pread(board_.get(), records.data(), records.size(), offset_of(rank));
+  std::string& known = from_files_[rank];
+  const std::string text = os::read_own_file(file);
+  known.resize(std::max(known.size(), text.size()));
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    if (text[at] != '\0') known[at] = text[at];
+  }
+  return bootstrap::Notes::parse(records + known);
+}
+
+}  // namespace landfall::launch
