@@ -11,6 +11,8 @@ checks the open folder and follows no link. A claimed job folder is checked at e
 takes a new name if another user has the old one.
 
 **What remains.** Ranks that already run know only the old name. If another user has taken it, their notes are lost, and a job whose default
-job folder was there fails. It trusts nothing there.
+job folder was there fails. It trusts nothing there. A local job with no recovery still fails at its next commit
+(`launcher/cleaner_fails_a_commit`, a known issue). By reading, its launcher looks at the folder only while it watches for stopped ranks, which such a
+job does not. Letting a rank keep the keeper's known address was tried, and only changed the error.
 
 **Tests.** `launcher/another_user_takes_a_cleaned_folder` and `launcher/cleaner_takes_the_default_job_folder` failed before.
