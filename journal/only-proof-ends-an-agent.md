@@ -25,7 +25,7 @@ supervisor starts the agents. A test in which the trial could not enter its fold
 
 The council's clock is gone. An agent of a lasting job counts from the last pulse of a supervisor that half follow, and its end takes its
 supervisor along. Such a supervisor gives up no agent meanwhile, or it would refuse those that come back. So a minority now lasts as long as
-any orphan: 68 s if its ranks have checkpoints, where it had 32.
+any orphan: 68 s if its ranks have checkpoints in memory, where it had 32.
 
 Two shorter thresholds on the same silence remain. After 8.5 s the pool stops counting on a spare, and after 17 s a host no longer counts
 for the majority that retires another's ranks. Using "heard" for the second would let a killed agent and a hiccup end a job.

@@ -25,7 +25,8 @@ also holds back the first of two partners, which might be the only one to return
 ## What it costs
 
 If two partners are really lost, and nobody has seen them die, the job falls back or fails 30 s later than before. So does one whose
-checkpoint is lost already. The ranks of a job with checkpoints outlive a silent supervisor by 68 s, and not 34.
+checkpoint is lost already. The ranks of a job with checkpoints in memory outlive a silent supervisor by 68 s, and not 34.
+At first those with only a folder did too, and held their ports against the next run: `launcher/lost_launcher_leaves_ranks` showed that.
 
 The wait has an end, since a job with both levels can go on from its folder, and any other should say that it has failed.
 

@@ -34,6 +34,7 @@ enum class Note : std::uint8_t {
   keeps_a_folder = 16,  ///< A new run could resume from its checkpoints.
   heeds_notices = 32,   ///< It uses checkpoints, or has asked for a notice. So it can be drained.
   has_held_sigterm = 64,  ///< The program has not had it. See bootstrap/held_signal.hpp.
+  keeps_copies = 128,     ///< Of a checkpoint, in its memory.
 };
 
 struct Notes {

@@ -117,7 +117,10 @@ Checkpoints::Checkpoints(const Channel& node, const CheckpointOptions& options)
                     "a node can have only one `Checkpoints`, since the job's log has one series of "
                     "commits: keep the first, or run the further work as another stage");
   }
-  if (options.folder.empty() || options.folder_every.count() > 0) hand_over_at_exit();
+  if (options.folder.empty() || options.folder_every.count() > 0) {
+    hand_over_at_exit();
+    bootstrap::leave_note(bootstrap::Note::keeps_copies);
+  }
   if (!options.folder.empty()) bootstrap::leave_note(bootstrap::Note::keeps_a_folder);
   bootstrap::heed_notices();
 }

@@ -307,7 +307,9 @@ bool HostRanks::heeds_notices(Rank rank) {
 }
 
 bool HostRanks::may_keep_copies() {
-  return std::ranges::any_of(children_, [this](auto& each) { return heeds_notices(each.first); });
+  return std::ranges::any_of(children_, [this](auto& each) {
+    return notes_of(each.first).has(bootstrap::Note::keeps_copies);
+  });
 }
 
 /// The supervisor tells all agents, since a host's new processes may have yet to say it themselves.
