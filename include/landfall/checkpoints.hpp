@@ -142,9 +142,10 @@ class LANDFALL_API Checkpoints {
   /// Call it once the job's results are safe, and before any member exits. It succeeds only if no
   /// checkpoint is left. A member that misses the news gets `finished` in its next view.
   ///
-  /// It flushes `stdout`, and waits until the launcher has written what the ranks have printed. It
-  /// waits up to six times `peer_timeout` for a keeper that is down. Without this call, a fault at
-  /// the very end could leave some ranks to redo the work of others that have exited.
+  /// It flushes `stdout` and `std::cout`, and waits until the launcher has written what the ranks
+  /// have printed. It waits up to six times `peer_timeout` for a keeper that is down. Without this
+  /// call, a fault at the very end could leave some ranks to redo the work of others that have
+  /// exited.
   void finish(Callback callback);
 
  private:

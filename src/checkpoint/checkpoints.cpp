@@ -7,6 +7,7 @@
 #include "bootstrap/held_signal.hpp"
 #include "bootstrap/notes.hpp"
 #include "checkpoint/own_node.hpp"
+#include "checkpoint/own_output.hpp"
 #include "checkpoint/protocol.hpp"
 #include "landfall/block_on.hpp"
 #include "node/exit_check.hpp"
@@ -197,6 +198,7 @@ std::optional<std::uint64_t> Checkpoints::step_in_folder() const {
 }
 
 void Checkpoints::finish(Callback callback) {
+  checkpoint::flush_own_stream();
   const std::scoped_lock lock(state_->mutex);
   state_->post([&protocol = state_->protocol] { protocol.finish(); }, std::move(callback));
 }

@@ -25,7 +25,10 @@ inline Options reach_job(const std::string& job_dir) {
     job.hosts_file.clear();
   }
   if (!job.hosts_file.empty() || job.job_dir.empty()) return job;
-  if (launch::is_folder_of_detached(job.job_dir)) job.job_dir = launch::job_dir_in(job.job_dir);
+  if (launch::is_folder_of_detached(job.job_dir)) {
+    launch::require_no_status(job.job_dir);
+    job.job_dir = launch::job_dir_in(job.job_dir);
+  }
   launch::move_to_network_of(job.job_dir);
   launch::find_remote_job(job);
   return job;

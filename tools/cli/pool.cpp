@@ -23,6 +23,7 @@ void ask(Kind kind, const PoolArguments& arguments) {
   const std::string& given = arguments.job_dir;
   const std::string folder =
       launch::is_folder_of_detached(given) ? launch::job_dir_in(given) : given;
+  if (folder != given) launch::require_no_status(given);
   if (!launch::is_folder_of_remote_job(folder)) {
     throw std::invalid_argument(given +
                                 " is not the folder of a running job that was started with --hosts "

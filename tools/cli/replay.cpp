@@ -181,12 +181,12 @@ std::string note(const ReplayArguments& arguments, const replay::Report& report)
                      arguments.worker_class == "normal" ? "" : "; try --worker-class normal");
 }
 
-void publish(const ReplayArguments& arguments, const replay::Report& report) {
+void publish(const ReplayArguments& arguments, const Options& job, const replay::Report& report) {
   const std::string text =
       arguments.json ? to_json(report).dump() + '\n' : summary(report) + note(arguments, report);
   if (!arguments.outbox.empty()) return hand_over_report(arguments.outbox, text);
   print_report(text);
-  if (!arguments.checkpoint_dir.empty()) secure_report(text, arguments.checkpoint_dir);
+  if (!arguments.checkpoint_dir.empty()) secure_report(text, arguments.checkpoint_dir, job);
 }
 
 /// Ends the process with `cause`, unless the thread is stopped first. Closing waits for every peer,
@@ -224,7 +224,7 @@ void run_part(ReplayArguments arguments, Options job) {
   std::jthread deadline;
   replay::ReplayOptions options;
   options.on_failure = [&](const std::string& cause) { deadline = exit_soon(cause); };
-  options.on_report = [&](const replay::Report& report) { publish(arguments, report); };
+  options.on_report = [&](const replay::Report& report) { publish(arguments, job, report); };
   const Rank ranks_on_host = ranks_on_this_host(job);
   options.window = arguments.window_among(ranks_on_host);
   const Threads threads = threads_for(arguments, job, ranks_on_host);

@@ -15,9 +15,12 @@ namespace fs = std::filesystem;
 constexpr std::chrono::milliseconds look_period{20};
 
 /// Any other pipe or terminal may lead to srun, mpirun or a filter, which give no proof.
-bool is_output_checked() {
+bool is_output_checked(const Options& job) {
   std::error_code is_another;
-  return launch::prints_to_its_launcher() || fs::is_regular_file("/dev/stdout", is_another) ||
+  // A job of one within a larger launch is its own keeper.
+  const bool has_a_keeper = !job.keeper.empty() || !job.job_dir.empty();
+  return (has_a_keeper && launch::prints_to_its_launcher()) ||
+         fs::is_regular_file("/dev/stdout", is_another) ||
          fs::read_symlink("/proc/self/fd/1", is_another) == "/dev/null";
 }
 
@@ -29,8 +32,8 @@ void print_report(const std::string& text) {
     throw std::system_error(errno, std::generic_category(), "cannot print the report");
 }
 
-void secure_report(const std::string& text, const fs::path& folder) {
-  if (is_output_checked()) return;
+void secure_report(const std::string& text, const fs::path& folder, const Options& job) {
+  if (is_output_checked(job)) return;
   const fs::path path = folder / "replay-report";
   fs::create_directories(folder);
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "ae"),

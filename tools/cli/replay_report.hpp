@@ -6,6 +6,8 @@
 #include <string>
 #include <thread>
 
+#include "landfall/options.hpp"
+
 // A run deletes its checkpoints once its report is out, so printing must be known to have worked.
 namespace landfall::cli {
 
@@ -13,7 +15,8 @@ namespace landfall::cli {
 void print_report(const std::string& text);
 /// After that, for a rank: leaves a copy in `folder`, unless the report is on a disk already, or
 /// the launcher holds `finish` back until it is.
-void secure_report(const std::string& text, const std::filesystem::path& folder);
+void secure_report(const std::string& text, const std::filesystem::path& folder,
+                   const Options& job);
 
 /// For a local rank. Has the `ReportPrinter` of `outbox` do the same, and waits for that.
 void hand_over_report(const std::filesystem::path& outbox, const std::string& text);

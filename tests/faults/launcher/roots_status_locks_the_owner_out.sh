@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test. An ordinary user's detached job has had a takeover. An administrator, or a monitor that runs as root,
 # then asks for its status on the login host. The user must still be able to abort it. CONTROL: the user asks instead.
-# Known issue: Permission denied
 source "$(dirname "$0")/../harness/ssh.sh"
 on_hosts <<'END'
 sh("mkdir disk")

@@ -8,6 +8,7 @@
 #include <cstdio>
 #include <filesystem>
 #include <fstream>
+#include <iostream>
 #include <landfall/landfall.hpp>
 #include <thread>
 
@@ -28,7 +29,7 @@ void print_lines(Rank rank) {
   long lines = 0;
   std::ifstream("lines") >> lines;
   for (; lines > 0; --lines) std::printf("line %d %lu %080d\n", getpid(), ++count, 0);
-  std::fflush(stdout);
+  if (text("MANNER") != "buffered") std::fflush(stdout);
   mark("count." + std::to_string(rank) + '.' + std::to_string(getpid()), count);
 }
 
@@ -54,7 +55,11 @@ void work(const View& view, Checkpoints& checkpoints) {
         [&](auto done) { view.collectives().allreduce(ends, Reduce::sum, std::move(done)); });
   }
   if (text("TELLER").empty() ? leads : text("TELLER") == std::to_string(self)) {
-    std::fputs(text("MANNER") == "unended" ? "RESULT" : "RESULT\n", stdout);
+    if (text("MANNER") == "streamed") {
+      std::cout << "RESULT\n";
+    } else {
+      std::fputs(text("MANNER") == "unended" ? "RESULT" : "RESULT\n", stdout);
+    }
     if (text("MANNER") != "unflushed") std::fflush(stdout);
     mark("told", step);
   }
@@ -65,6 +70,7 @@ void work(const View& view, Checkpoints& checkpoints) {
 }  // namespace
 
 int main() try {
+  if (!text("UNSYNCED").empty()) std::ios::sync_with_stdio(false);
   ThreadPool pool;
   const Node node = Node::join(Options::from_environment(), pool);
   Checkpoints checkpoints(node, {.folder = "saves", .subject = "teller"});

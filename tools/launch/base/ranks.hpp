@@ -49,6 +49,8 @@ class Ranks {
   [[nodiscard]] virtual bool are_remote() const { return false; }
   /// Whether its agent is. If not, nothing is known of the process, whatever `stop_of` says.
   virtual bool is_heard(Rank) { return true; }
+  /// Empties its pipes once, even while nobody reads the job's output.
+  virtual void take_all_output(Rank) {}
   /// Whether the rank's host is well on the way to being lost.
   virtual bool is_silent(Rank) { return false; }
   /// False while the present process's host has not been heard since it was told to start that.

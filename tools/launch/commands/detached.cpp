@@ -1,12 +1,14 @@
 #include "launch/commands/detached.hpp"
 
 #include <fmt/format.h>
+#include <csignal>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <set>
 
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/secret.hpp"
+#include "bootstrap/text.hpp"
 #include "launch/base/printing.hpp"
 #include "launch/commands/detached_host.hpp"
 #include "launch/commands/follower.hpp"
@@ -39,11 +41,34 @@ std::vector<std::string> logins_in(const std::vector<HostSlot>& slots) {
   return logins;
 }
 
+/// The job is on its own as soon as its first host has it, so a signal here does not end it.
+void warn_when_interrupted(std::string text) {
+  static const std::string warning = std::move(text);
+  struct sigaction action {};
+  action.sa_flags = SA_RESETHAND;
+  action.sa_handler = [](int number) {
+    std::ignore = ::write(STDERR_FILENO, warning.data(), warning.size());
+    std::raise(number);
+  };
+  for (const int number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM}) {
+    struct sigaction before {};
+    ::sigaction(number, nullptr, &before);
+    if (before.sa_handler != SIG_IGN) ::sigaction(number, &action, nullptr);
+  }
+}
+
 }  // namespace
 
 bool is_folder_of_detached(const fs::path& folder) {
   std::error_code is_unreadable;
   return fs::exists(folder / record_file, is_unreadable);
+}
+
+void require_no_status(const fs::path& folder) {
+  const std::string status(bootstrap::trim(contents_of(folder / status_file)));
+  if (!bootstrap::parse_number<int>(status)) return;
+  throw std::runtime_error(fmt::format(
+      "the job has ended with the status {}: see `landfall attach {}`", status, folder.string()));
 }
 
 void note_added_hosts(const fs::path& folder, const std::vector<HostSlot>& slots) {
@@ -55,7 +80,7 @@ int start_detached(const DetachedSpec& spec) {
   AgentSetup setup;
   setup.errand = Errand::detach;
   setup.command = spec.arguments;
-  setup.folder = fs::current_path();
+  setup.take_the_working_folder();
   setup.job_dir = fs::absolute(spec.folder);
   setup.remote_start = spec.remote_start;
   setup.program = this_program();
@@ -77,6 +102,8 @@ int start_detached(const DetachedSpec& spec) {
                                 {"hosts", spec.may_move ? logins : std::vector<std::string>{}},
                                 {"is_local", !spec.hosts_file},
                                 {"folder", setup.job_dir},
+                                {"working_folder", setup.typed_folder.empty() ? "" : setup.folder},
+                                {"typed_folder", setup.typed_folder},
                                 {"program", setup.program},
                                 {"remote_start", spec.remote_start}}
                      .dump(2);
@@ -88,7 +115,12 @@ int start_detached(const DetachedSpec& spec) {
   folder.seal();
   folder.write(record_file, setup.record);
 
-  const auto [status, is_untouched] = follow(setup, setup.job_dir);
+  warn_when_interrupted(fmt::format(
+      "landfall: the job may be running: see `landfall attach {0}`, or end it with `landfall abort "
+      "{0}` on {1}\n",
+      spec.folder, login));
+  const auto [status, is_untouched, excuse, printed] = follow(setup, setup.job_dir);
+  if (!status) print_whole(stderr, excuse);
   // On a shared file system, the folder may be that of a launch which has got in first.
   if (is_untouched && !fs::exists(fs::path(setup.job_dir) / "running")) remove_files(setup.job_dir);
   if (status) return *status;
@@ -121,7 +153,24 @@ int attach(const std::string& path) {
   if (!has_all) take_in_added(path, setup.logins);
   setup.program = record.at("program");
   setup.remote_start = record.at("remote_start").get<Command>();
-  if (const auto status = follow(setup, path).status) return *status;
+  if (!has_all) {
+    setup.folder = record.value("working_folder", "");
+    setup.typed_folder = record.value("typed_folder", "");
+  }
+  Followed followed = follow(setup, path);
+  // The hosts may be down, and this folder may be theirs.
+  const auto has_more = [&](const auto& file) {
+    return file.second > followed.printed[file.first.name()];
+  };
+  if (!followed.status && !setup.logins.front().empty() &&
+      std::ranges::any_of(output_in(path), has_more)) {
+    setup.logins = {""};
+    setup.job_dir = fs::absolute(path);
+    setup.printed = followed.printed;
+    followed = follow(setup, path);
+  }
+  if (followed.status) return *followed.status;
+  print_whole(stderr, followed.excuse);
   print_whole(stderr, fmt::format("landfall: cannot tell how the job on {} is doing\n", host));
   return no_connection;
 }

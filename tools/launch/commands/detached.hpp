@@ -34,6 +34,8 @@ inline constexpr const char* detached_option = "--detached-in";
 inline std::string job_dir_in(const std::filesystem::path& folder) { return folder / "job"; }
 inline std::string hosts_file_in(const std::filesystem::path& folder) { return folder / "hosts"; }
 bool is_folder_of_detached(const std::filesystem::path& folder);
+/// Throws if the folder shows that its job has ended.
+void require_no_status(const std::filesystem::path& folder);
 /// So that `attach` of that folder finds the job there, once it has left all its first hosts.
 void note_added_hosts(const std::filesystem::path& folder, const std::vector<HostSlot>& slots);
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -75,17 +76,44 @@ void launch_in_background(const AgentSetup& setup) {
       .let_go();
 }
 
-/// Empty while the job runs.
-std::optional<int> status_in(const fs::path& folder) {
+struct Standing {
+  std::optional<int> status;
+  bool is_running = false;
+};
+
+Standing standing_in(const fs::path& folder) {
   if (fs::exists(folder)) PrivateFolder(folder).seal();
   const bool is_running = is_running_in(folder);
-  const auto status = bootstrap::parse_number<int>(bootstrap::trim(contents_of(folder / "status")));
-  if (status || is_running) return status;
-  throw std::runtime_error(fmt::format(
-      "the job has left no status in {} on {}: that host has been restarted, its disk is full, or "
-      "the folder has been removed",
-      folder.string(), own_host()));
+  return {bootstrap::parse_number<int>(bootstrap::trim(contents_of(folder / "status"))),
+          is_running};
 }
+
+[[noreturn]] void fail_for_no_status(const fs::path& folder) {
+  throw std::runtime_error(
+      fmt::format("the job has left no status in {} on {}: that host has been restarted or cut "
+                  "off, its disk is "
+                  "full, or the folder has been removed",
+                  folder.string(), own_host()));
+}
+
+/// Whether an agent keeps up the copy of a job that may move. A stopped one still holds the lock.
+class Upkeep {
+ public:
+  bool goes_on_in(const fs::path& folder) {
+    // Its time is only watched for a change, since clocks differ. Opening makes NFS ask for it.
+    const os::Descriptor running(::open((folder / running_file).c_str(), O_RDONLY | O_CLOEXEC));
+    struct stat file {};
+    ::fstat(running.get(), &file);
+    if (std::exchange(time_, file.st_mtim.tv_sec) != file.st_mtim.tv_sec) quiet_pulses_ = 0;
+    return !fs::exists(folder / lasting_file) || ++quiet_pulses_ <= most_quiet_pulses;
+  }
+
+ private:
+  static constexpr unsigned most_quiet_pulses = 8;
+
+  std::time_t time_ = 0;
+  unsigned quiet_pulses_ = 0;
+};
 
 /// Empty until the job has joined.
 std::optional<membership::Transcript> entries_of_job(const fs::path& folder) try {
@@ -116,12 +144,16 @@ bool starts_afresh(const fs::path& folder) {
   return false;
 }
 
+void require_a_follower(Carrier& carrier) {
+  carrier.work([](const Message&) {});
+  if (carrier.is_closed()) throw std::runtime_error("nobody follows the job any more");
+}
+
 /// Throws once nobody listens. A pulse shows that.
 void send_and_wait(Carrier& carrier, const Message& message) {
   carrier.send(message);
   for (;;) {
-    carrier.work([](const Message&) {});
-    if (carrier.is_closed()) throw std::runtime_error("nobody follows the job any more");
+    require_a_follower(carrier);
     if (!carrier.has_unsent()) return;
     std::array<pollfd, 2> streams{{{STDIN_FILENO, POLLIN, 0}, {STDOUT_FILENO, POLLOUT, 0}}};
     ::poll(streams.data(), streams.size(), -1);
@@ -148,8 +180,10 @@ bool send_more(const fs::path& folder, const OutputFile& file, std::uint64_t& se
 
 int send_output(const fs::path& folder, std::map<std::string, std::uint64_t> sent,
                 Carrier& carrier) {
+  Upkeep upkeep;
   for (Clock::time_point next_pulse;;) {
-    const std::optional<int> status = status_in(folder);
+    if (!fs::exists(folder)) fail_for_no_status(folder);
+    const auto [status, is_running] = standing_in(folder);
     bool has_more = false;
     const OutputSizes sizes = output_in(folder);
     for (const auto& [file, size] : sizes) {
@@ -161,8 +195,10 @@ int send_output(const fs::path& folder, std::map<std::string, std::uint64_t> sen
     }
     if (has_more) continue;
     if (status) return *status;
+    if (!is_running) fail_for_no_status(folder);
     if (Clock::now() >= next_pulse) {
-      send_and_wait(carrier, {});
+      // Without pulses, the follower tries another host.
+      upkeep.goes_on_in(folder) ? send_and_wait(carrier, {}) : require_a_follower(carrier);
       next_pulse = Clock::now() + pulse_period;
     }
     std::this_thread::sleep_for(look_period);
@@ -199,8 +235,11 @@ void attend_to_detached(const AgentSetup& setup, Carrier& carrier) {
   if (setup.errand == Errand::detach) {
     launch_in_background(setup);
     send_and_wait(carrier, {.kind = Kind::welcome, .number = 1});
-    while (!(status = status_in(folder)) && !entries_of_job(folder))
+    Standing now;
+    while (!(now = standing_in(folder)).status && now.is_running && !entries_of_job(folder))
       std::this_thread::sleep_for(look_period);
+    status = now.status;
+    if (!status && !now.is_running) fail_for_no_status(folder);
     if (!status && !setup.hosts.empty()) send_job_folder(folder, carrier);
     if (!status && starts_afresh(folder)) {
       send_and_wait(carrier, {.kind = Kind::output,

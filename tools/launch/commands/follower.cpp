@@ -53,20 +53,22 @@ class Follower {
       for (auto host = hosts_.begin(); host != hosts_.end();)
         host = is_spent(*host) ? hosts_.erase(host) : std::next(host);
     }
-    if (!status_) print_whole(stderr, excuse_);
     for (Host& host : hosts_) host.start.process().wait_for(host.is_followed ? 1s : 0s);
     return status_;
   }
 
   /// Whether the other end has not begun its errand.
   [[nodiscard]] bool is_untouched() const { return is_untouched_; }
+  [[nodiscard]] const std::string& excuse() const { return excuse_; }
+  [[nodiscard]] const auto& printed() const { return setup_.printed; }
 
  private:
   struct Host {
     Host(const AgentSetup& setup, const Poller& poller)
-        : start(setup, poller, 0, /*registry=*/-1) {}
+        : start(setup, poller, 0, /*registry=*/-1), place(setup.place) {}
 
     RemoteStart start;
+    std::size_t place;
     unsigned round = 0;
     bool is_followed = false;
     std::string said;
@@ -116,7 +118,8 @@ class Follower {
     if (host.is_followed) take_in_added(own_folder_, setup_.logins);
     if (host.is_followed && setup_.logins.size() > 1) {
       unasked_ = setup_.logins.size();
-      setup_.place = 0;
+      // One that has only fallen silent would answer again, with no news.
+      setup_.place = has_ended ? 0 : (host.place + 1) % setup_.logins.size();
     }
     return true;
   }
@@ -145,7 +148,7 @@ void take_in_added(const fs::path& folder, std::vector<std::string>& logins) {
 Followed follow(AgentSetup setup, fs::path own_folder) {
   Follower follower(std::move(setup), std::move(own_folder));
   const std::optional<int> status = follower.await_status();
-  return {status, follower.is_untouched()};
+  return {status, follower.is_untouched(), follower.excuse(), follower.printed()};
 }
 
 }  // namespace landfall::launch

@@ -5,6 +5,9 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <filesystem>
 #include <map>
 #include <thread>
@@ -51,13 +54,15 @@ std::optional<Carrier> call(const Office& office, const wire::Secret& key) {
   return carrier ? std::move(carrier) : call(office.host, office.port, key);
 }
 
+using Files = std::map<std::string, std::string>;
+
 /// A copy of the folder names the keeper and the ranks of its own time.
-void bring_up_to_date(const bootstrap::PrivateFolder& folder) {
+Files ask_for_news(const bootstrap::PrivateFolder& folder) {
   for (const auto end = Clock::now() + time_for_a_takeover; Clock::now() < end;) {
     std::optional<Carrier> supervisor = call_supervisor(folder.path());
-    if (!supervisor) return;
+    if (!supervisor) return {};
     supervisor->send({.kind = Message::Kind::file});
-    std::map<std::string, std::string> files;
+    Files files;
     for (int looks = 0; !files.contains(launch_name) && !supervisor->is_closed() && looks < 500;
          ++looks) {
       std::this_thread::sleep_for(std::chrono::milliseconds(2));
@@ -67,12 +72,24 @@ void bring_up_to_date(const bootstrap::PrivateFolder& folder) {
     // A later job may have the same secret, and the same id from its user.
     if (!is_of_one_job(files.at(launch_name),
                        folder.read(launch_name).value_or(files.at(launch_name))))
-      return;
-    for (const auto& [name, text] : files) {
-      if (!name.empty() && folder.read(name) != text) folder.write(name, text);
-    }
-    return;
+      return {};
+    files.erase("");
+    return files;
   }
+  return {};
+}
+
+/// So that it still finds the job once its first hosts have gone. A command must work on a full
+/// disk too, and must leave no files that the folder's owner could not read.
+bool bring_up_to_date(const bootstrap::PrivateFolder& folder, const Files& files) try {
+  struct stat status {};
+  if (::stat(folder.path().c_str(), &status) != 0 || status.st_uid != ::geteuid()) return false;
+  for (const auto& [name, text] : files) {
+    if (folder.read(name) != text) folder.write(name, text);
+  }
+  return true;
+} catch (const Exception&) {
+  return false;
 }
 
 }  // namespace
@@ -145,8 +162,9 @@ std::optional<Carrier> call_supervisor(const AgentSetup& setup) {
 void find_remote_job(Options& job) {
   const std::filesystem::path path = job.job_dir;
   const bootstrap::PrivateFolder folder(path);
-  bring_up_to_date(folder);
-  const auto text = folder.read(launch_name);
+  const Files news = ask_for_news(folder);
+  const bool is_up_to_date = news.empty() || bring_up_to_date(folder, news);
+  const auto text = news.empty() ? folder.read(launch_name) : news.at(launch_name);
   if (!text) return;
   const std::vector<std::string> lines = absl::StrSplit(*text, absl::MaxSplits('\n', 2));
   if (lines.size() != 3 || !absl::SimpleAtoi(lines[0], &job.size))
@@ -156,7 +174,8 @@ void find_remote_job(Options& job) {
   job.last_port = ports ? ports->last : job.last_port;
   job.keeper = lines[1];
   job.job_id = lines[2];
-  job.hosts_file = path / hosts_name;
+  job.hosts_file = is_up_to_date ? path / hosts_name : "";
+  job.host_list = is_up_to_date ? "" : news.at(hosts_name);
   job.secret_file = path / secret_name;
   job.job_dir.clear();
 }

@@ -38,6 +38,7 @@ void serve_launcher() {
   const auto carrier = std::make_shared<Carrier>(copy_of(STDIN_FILENO), copy_of(STDOUT_FILENO));
   AgentSetup setup = receive_setup(*carrier);
   if (setup.errand == AgentSetup::Errand::none) return;
+  setup.find_the_working_folder();
   if (setup.errand != AgentSetup::Errand::run_ranks) return attend_to_detached(setup, *carrier);
   if (!setup.doomed_boot.empty() && setup.doomed_boot == own_boot(setup)) {
     std::fputs("landfall: this host has been told to end, and has not rebooted since\n", stderr);

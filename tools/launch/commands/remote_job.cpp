@@ -125,7 +125,7 @@ struct Layout {
     spares = berths_for(spare_slots, place_for);
 
     setup.command = spec.command;
-    setup.folder = std::filesystem::current_path();
+    setup.take_the_working_folder();
     setup.secret = secret_text();
     setup.job_id = variable("LANDFALL_JOB_ID");
     setup.patience = patience_with_silence().count();

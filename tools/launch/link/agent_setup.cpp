@@ -3,7 +3,10 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <memory>
 #include <nlohmann/json.hpp>
 
 #include "bootstrap/environment.hpp"
@@ -11,11 +14,11 @@
 
 namespace landfall::launch {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentSetup, errand, job_dir, record, command, folder, variables,
-                                   secret, hosts, job_id, supervisor, port, patience, slow_after_ms,
-                                   place, attempt, launch, doomed_boot, is_on_trial, is_direct,
-                                   is_task, remote_start, program, logins, names, agents_port,
-                                   keeper_port, printed, work, address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentSetup, errand, job_dir, typed_folder, record, command,
+                                   folder, variables, secret, hosts, job_id, supervisor, port,
+                                   patience, slow_after_ms, place, attempt, launch, doomed_boot,
+                                   is_on_trial, is_direct, is_task, remote_start, program, logins,
+                                   names, agents_port, keeper_port, printed, work, address)
 
 namespace {
 
@@ -28,6 +31,21 @@ std::string shell_line(const Command& words) {
 }
 
 }  // namespace
+
+void AgentSetup::take_the_working_folder() {
+  folder = std::filesystem::current_path();
+  const std::unique_ptr<char, void (*)(void*)> typed(::get_current_dir_name(), std::free);
+  typed_folder = typed && typed.get() != folder ? typed.get() : "";
+}
+
+void AgentSetup::find_the_working_folder() {
+  std::error_code is_missing;
+  if (typed_folder.empty() || std::filesystem::is_directory(folder, is_missing) ||
+      !std::filesystem::is_directory(typed_folder, is_missing))
+    return;
+  if (job_dir.starts_with(folder + '/')) job_dir.replace(0, folder.size(), typed_folder);
+  folder = typed_folder;
+}
 
 // Not as JSON text, since an argument need not be UTF-8.
 std::string AgentSetup::encode() const {

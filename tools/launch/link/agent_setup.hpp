@@ -66,6 +66,8 @@ struct AgentSetup {
 
   /// A detached job's folder, which has the job folder within it. Or else that of a lasting job.
   std::string job_dir;
+  /// The user's own path to the working folder, if that leads through a link.
+  std::string typed_folder;
   std::string record;  ///< The text of the file by which `attach` finds a detached job.
   /// What `attach` has had of each file of output.
   std::map<std::string, std::uint64_t> printed;
@@ -82,6 +84,10 @@ struct AgentSetup {
   [[nodiscard]] std::string job_folder() const {
     return is_detached() ? job_dir + "/job" : job_dir;
   }
+
+  void take_the_working_folder();
+  /// If this host has only the `typed_folder`, uses that, also for a `job_dir` within it.
+  void find_the_working_folder();
 
   [[nodiscard]] std::string encode() const;
   static AgentSetup decode(const std::string& bytes);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include "bootstrap/background.hpp"
 #include "bootstrap/directory/private_folder.hpp"
@@ -48,6 +49,7 @@ struct FolderCopy::Folder {
   Message answer(const Message& piece) try {
     const fs::path folder = setup.job_dir;
     claim();
+    ::futimens(lock.get(), nullptr);  // By this, `attach` tells that the copy is kept up.
     Message reply{Kind::copied, piece.rank, piece.process, piece.stream, piece.number};
     if (piece.rank == store || piece.rank == survey) {
       OutputSizes sizes = output_in(folder);

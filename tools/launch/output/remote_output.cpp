@@ -125,8 +125,11 @@ void RemoteOutput::set_draining(std::set<Place> places) {
   if (copies_) copies_->set_draining(std::move(places));
 }
 
-/// Any other job ends with the supervisor's host, so what has come here is as safe as it can be.
 bool RemoteOutput::can_do_without(Place place) const {
+  const auto unended = unended_.find(place);
+  if (unended != unended_.end() && !unended->second.empty() && agents_.is_present(place))
+    return false;
+  // Any other job ends with the supervisor's host, so what has come here is as safe as it can be.
   if (!is_lasting_) return true;
   const auto unanswered = unanswered_.find(place);
   return (unanswered == unanswered_.end() || unanswered->second == 0) &&
@@ -136,6 +139,11 @@ bool RemoteOutput::can_do_without(Place place) const {
 void RemoteOutput::take(Place place, const Message& message) {
   if (message.kind == Kind::output && message.stream < printers_.size() && !is_handing_over_)
     print(place, message);
+  if (message.kind == Kind::ended) {
+    std::erase_if(unended_[place], [&](const auto& each) {
+      return each.first == message.rank && each.second <= message.process;
+    });
+  }
   if (message.kind != Kind::flush) return;
   for (auto& [view, flush] : flushes_) {
     if (flush.number == message.number) flush.has_answered[place] = true;
@@ -143,6 +151,7 @@ void RemoteOutput::take(Place place, const Message& message) {
 }
 
 void RemoteOutput::end_lines_of(Place place) {
+  unended_.erase(place);
   for (auto& [stream, lines] : std::exchange(lines_[place], {}))
     printers_.at(std::get<2>(stream)).print(lines.add({}));
 }

@@ -57,6 +57,8 @@ class RemoteOutput {
   void drop_the_rest();
   void send_status(int status);
   void take(Place place, const Message& message);
+  /// That place has output to bring until it reports the end of this process.
+  void expect(Place place, Rank rank, std::uint32_t process) { unended_[place][rank] = process; }
   /// Its agent is lost.
   void end_lines_of(Place place);
   /// See `Ranks::finish_gate`. The view's members may have printed in these `places`.
@@ -89,6 +91,7 @@ class RemoteOutput {
   /// By place, and then by rank, process and stream.
   std::map<Place, std::map<std::tuple<Rank, std::uint32_t, std::uint32_t>, Lines>> lines_;
   std::map<Place, std::size_t> unanswered_;  ///< Counts its messages of output.
+  std::map<Place, std::map<Rank, std::uint32_t>> unended_;
   bool is_lasting_ = false;
   std::atomic<bool> lacks_results_ = false;
   std::atomic<bool> has_refused_ = false;

@@ -161,6 +161,10 @@ void Pool::add(const PoolRequest& request, const std::vector<HostSlot>& slots, c
   const std::vector<std::string> hosts = hosts_in(slots);
   for (const std::string& host : hosts) {
     if (ranks_.is_draining(host)) refuse("{} is being drained", host);
+    // A bare name stands for the host as the job has it.
+    const auto given = std::ranges::count(slots, host, &HostSlot::host);
+    if (const auto known = ranks_.count_slots_on(host); given > 1 && known > 0 && given != known)
+      refuse("the job has {} with slots={}, and that cannot change", host, known);
   }
   if (!request.knows_its_rack) ranks_.take_racks(slots);
   Spares& spares = ranks_.spares();
@@ -313,7 +317,14 @@ std::string Pool::explain_delay(Rank rank, const Scene& scene) const {
   const Plan::Item* const item = job->plan().find(rank);
   if (!job->is_view_whole() || !job->is_held(rank) || !job->is_in_view(job->roster()[rank]))
     return "the job is still recovering, or changing its ranks";
-  if (item == nullptr) return fmt::format("no spare host is left for rank {}", rank);
+  if (item == nullptr) {
+    std::string text = fmt::format("no spare host is left for rank {}", rank);
+    for (const auto& [host, absence] : ranks_.spares().absences()) {
+      const std::string problem = ranks_.last_problem_of(host);
+      if (!problem.empty()) return fmt::format("{}; on {}, {}", text, host, problem);
+    }
+    return text;
+  }
   return "the program has not saved a checkpoint since its notice. Allow more time than lies "
          "between two saves, or have it save when `View::notice` says so";
 }

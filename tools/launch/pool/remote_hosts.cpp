@@ -189,6 +189,26 @@ std::string RemoteRanks::problem_of(const std::string& host) {
   return {};
 }
 
+std::string RemoteRanks::last_problem_of(const std::string& host) {
+  const std::scoped_lock lock(agents_.mutex());
+  for (const Place place : places_of(host)) {
+    const Host& each = hosts_[place];
+    if (each.is_released || agents_.is_present(place)) continue;
+    if (!each.problem.empty() || !each.last_error.empty())
+      return each.problem.empty() ? each.last_error : each.problem;
+  }
+  return {};
+}
+
+std::ptrdiff_t RemoteRanks::count_slots_on(const std::string& host) {
+  const auto is_there = [&](const Berth& berth) { return berth.slot.host == host; };
+  std::ptrdiff_t count = std::ranges::count_if(spares_.ready(), is_there);
+  for (const State& rank : ranks_) count += rank.has_berth && is_there(rank.berth) ? 1 : 0;
+  for (const auto& [rank, successor] : successors_) count += is_there(successor.berth) ? 1 : 0;
+  const auto absence = spares_.absences().find(host);
+  return count + (absence == spares_.absences().end() ? 0 : std::ssize(absence->second.berths));
+}
+
 void RemoteRanks::forget_problem(const std::string& host) {
   const std::scoped_lock lock(agents_.mutex());
   for (const Place place : places_of(host)) {

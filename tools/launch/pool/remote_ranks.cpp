@@ -108,6 +108,7 @@ void RemoteRanks::send_start(Rank rank, Tries tries) {
 }
 
 void RemoteRanks::send_start(Rank rank, const State& state) {
+  output_.expect(state.berth.place, rank, state.process);
   agents_.send(state.berth.place,
                {Kind::start, rank, state.process, state.resumes, window_for(size()),
                 wire::pack(StartOrder{state.berth.line_for(rank), state.is_successor})});
@@ -144,6 +145,11 @@ std::vector<bootstrap::Notes::Failure> RemoteRanks::earlier_failures_of(Rank ran
   const State& state = ranks_[rank];
   const bool has_notes = state.ending && state.ending->notes.sum != 0;
   return has_notes ? state.ending->notes.earlier : state.earlier_failures;
+}
+
+void RemoteRanks::take_all_output(Rank rank) {
+  const std::scoped_lock lock(agents_.mutex());
+  agents_.send(ranks_[rank].berth.place, {Kind::flush});
 }
 
 void RemoteRanks::kill(Rank rank) {

@@ -51,6 +51,7 @@ class RemoteRanks final : public Ranks {
   [[nodiscard]] bool has_refused_to_finish() const override { return output_.has_refused(); }
   [[nodiscard]] bool are_remote() const override { return true; }
   bool is_heard(Rank rank) override;
+  void take_all_output(Rank rank) override;
   bool is_silent(Rank rank) override;
   bool may_have_begun(Rank rank) override;
   bool is_host_well(const Ending& ending) override;
@@ -96,6 +97,9 @@ class RemoteRanks final : public Ranks {
   void summon(Place place);
   /// Why the host's last agent was lost or did not come, if so.
   std::string problem_of(const std::string& host);
+  /// The same, also while it is being tried again.
+  std::string last_problem_of(const std::string& host);
+  [[nodiscard]] std::ptrdiff_t count_slots_on(const std::string& host);
   /// And any SIGTERM that it has had.
   void forget_problem(const std::string& host);
   /// Gives up an agent without ranks that is silent or has taken its leave. Its host may have been

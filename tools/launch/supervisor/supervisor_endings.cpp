@@ -242,7 +242,7 @@ std::optional<Ending::Cause> Supervisor::find_removal(Rank rank) const {
 /// One that leaves as planned may have output to flush.
 bool Supervisor::lets_it_exit(Rank rank) {
   const auto waited = Clock::now() - leaving_since_.try_emplace(rank, Clock::now()).first->second;
-  if (waited >= time_to_exit_as_planned) ranks_.kill(rank);
+  waited < time_to_exit_as_planned ? ranks_.take_all_output(rank) : ranks_.kill(rank);
   return waited < 2 * time_to_exit_as_planned;
 }
 
