@@ -139,8 +139,12 @@ class Scribe {
     membership::call_to_abort(rpc_, log_, [&](Rank rank) { untold.insert(rank); });
     rpc_.finish_calls();
     // A keeper or a launcher goes on trying, but ranks do not read the log.
+    // The launcher may have removed the folder by now.
+    std::error_code is_gone;
     const bool has_keeper =
-        !job_.keeper.empty() || bootstrap::PrivateFolder(job_.job_dir).has(membership::keeper_file);
+        !job_.keeper.empty() ||
+        std::filesystem::exists(std::filesystem::path(job_.job_dir) / membership::keeper_file,
+                                is_gone);
     if (untold.empty() || has_keeper || has_job_ended()) return;
     throw std::runtime_error(
         fmt::format("{} of the ranks did not answer and may still run, such as rank {}. Repeat the "
