@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The five hosts that keep a detached job's folder get SIGTERM, and the links to the others are slow. The supervisor's has only a
-# short notice, and each other is switched off as soon as its agent has gone. Every line of the hosts that stay must be left.
+# short notice, and each other is switched off as soon as its agent has gone. Every line must be left.
 source "$(dirname "$0")/../harness/tellers.sh"
 with_tellers <<'END'
 make_disks(9)
@@ -11,6 +11,7 @@ detach("--restart" if restarts else "--min-ranks 2")
 print_in_each_step(300)
 need(within(30, lambda: os.path.getsize("disk0/run/output") > 4e6), "too little output")
 print_in_each_step(0)
+need(take_steps() and within(30, lambda: not lost_lines(read("disk2/run/output"), range(13))), "the copies do not catch up")
 for host in others:
     sh(f"tc qdisc add dev v{host} root tbf rate 16mbit burst 32kb latency 20ms")
 agents = {host: int(sh(f"ps -o ppid= {solver}")) for host in keepers for solver in pids(host) if read(f"/proc/{solver}/comm") == "teller\n"}
@@ -25,6 +26,6 @@ for host in keepers:
 need(take_steps(), "the job has not gone on")
 sh("for host in 1 3 5 7; do tc qdisc del dev v$host root; done")
 end()
-expect_all(*attach(), ranks=(1, 2, 4, 5, 7, 8, 10, 11))
+expect_all(*attach(), range(13))
 holds("every line is left")
 END

@@ -152,6 +152,8 @@ void RemoteOutput::take(Place place, const Message& message) {
 
 void RemoteOutput::end_lines_of(Place place) {
   unended_.erase(place);
+  // The question is lost with the link, so the next agent there is asked anew.
+  for (auto& [view, flush] : flushes_) flush.has_answered.erase(place);
   for (auto& [stream, lines] : std::exchange(lines_[place], {}))
     printers_.at(std::get<2>(stream)).print(lines.add({}));
 }
