@@ -53,7 +53,9 @@ void handle_sigterm(int /*number*/, siginfo_t* info, void* /*context*/) {
 }
 
 [[gnu::destructor]] void stop_handling_sigterm() {
-  if (is_handled_here()) std::signal(SIGTERM, SIG_DFL);
+  if (!is_handled_here()) return;
+  leave_note(Note::left_sigterm_alone);
+  std::signal(SIGTERM, SIG_DFL);
 }
 
 }  // namespace

@@ -43,9 +43,9 @@ unsigned without_the_hidden(unsigned sum) {
   return notes.has(Note::succeeded) ? sum & ~static_cast<unsigned>(Note::lost_a_peer) : sum;
 }
 
-char one_digit(unsigned sum) {
+char one_digit(unsigned number) {
   char digit = 0;
-  std::to_chars(&digit, &digit + 1, without_the_hidden(sum) % digit_base, digit_base);
+  std::to_chars(&digit, &digit + 1, number % digit_base, digit_base);
   return digit;
 }
 
@@ -68,9 +68,9 @@ void write_to(int file) {
     written = {own_sum, own_status};
     std::array<char, note_record_bytes> text{};
     fmt::format_to_n(text.data(), text.size(), "{}{:016x}\n{:<10}\n{:<20}\n{}\n{:<3}\n{:<7}\n",
-                     one_digit(written.first), own_life.load(), own_process.load(),
-                     own_timeout_ms.load(), written.first / digit_base, written.second,
-                     own_start.load());
+                     one_digit(without_the_hidden(written.first)), own_life.load(),
+                     own_process.load(), own_timeout_ms.load(),
+                     one_digit(written.first / digit_base), written.second, own_start.load());
     std::ignore = ::pwrite(file, text.data(), text.size(), own_offset);
   }
 }
@@ -110,7 +110,9 @@ Record parse_record(std::string_view text) {
   if (!lines.empty()) std::from_chars(lines[0].begin(), lines[0].end(), notes.life, 16);
   notes.process = static_cast<int>(number_in(1));
   notes.peer_timeout = std::chrono::milliseconds(number_in(2));
-  notes.sum += number_in(3) * digit_base;
+  unsigned next_digit = 0;
+  if (lines.size() > 3) std::from_chars(lines[3].begin(), lines[3].end(), next_digit, digit_base);
+  notes.sum += next_digit * digit_base;
   notes.status = static_cast<int>(number_in(4));
   record.start = number_in(5);
   return record;

@@ -26,15 +26,16 @@ inline constexpr std::size_t most_note_bytes = 64 * note_record_bytes;
 /// A record has one digit in base 32, the sum of these, and then the process's life in hexadecimal.
 /// Its next lines have the process id, the `peer_timeout` in milliseconds, the next digit of the
 /// sum, `Notes::status`, and a mark of when the process began.
-enum class Note : std::uint8_t {
+enum class Note : std::uint16_t {
   joined = 1,
   lost_a_peer = 2,  ///< An operation has failed because of another rank.
   aborted = 4,
   succeeded = 8,        ///< It is exiting with 0. That hides `lost_a_peer`, and `aborted` hides it.
   keeps_a_folder = 16,  ///< A new run could resume from its checkpoints.
   heeds_notices = 32,   ///< It uses checkpoints, or has asked for a notice. So it can be drained.
-  has_held_sigterm = 64,  ///< The program has not had it. See bootstrap/held_signal.hpp.
-  keeps_copies = 128,     ///< Of a checkpoint, in its memory.
+  has_held_sigterm = 64,     ///< The program has not had it. See bootstrap/held_signal.hpp.
+  keeps_copies = 128,        ///< Of a checkpoint, in its memory.
+  left_sigterm_alone = 256,  ///< It is exiting, and has no handler of its own for that.
 };
 
 struct Notes {

@@ -245,6 +245,9 @@ void HostRanks::report_end(Rank rank, const Exit& exit) {
   Ending ending{rank, exit};
   if (child.process) ending = Ending::of_child(rank, child.process->pid(), exit, notes_of(rank));
   if (child.told_to_end != SIGTERM || !is_owed_sigterm(rank)) ending.note_signal(child.told_to_end);
+  // The sender of a notice may have named the program too, which only its own handler would know.
+  if (holds_sigterm_since_ && !ending.notes.has(bootstrap::Note::left_sigterm_alone))
+    ending.note_signal(SIGTERM);
   const Message end{Kind::ended, rank, child.number, 0, 0, wire::pack(ending)};
   link_.send(end);
   if (setup_.is_lasting()) last_ends_[rank] = end;

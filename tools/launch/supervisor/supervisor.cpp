@@ -68,8 +68,7 @@ int Supervisor::run() {
   // A signal for all of the job's processes may have reached the ranks first.
   deadline_.reset();
   see_to_deadlines(Clock::now());
-  const bool is_closing = pool_ != nullptr && pool_->is_closing();
-  demands_.signal = interrupted_by_ == 0 && is_closing ? SIGTERM : interrupted_by_;
+  demands_.signal = interrupted_by_ == 0 && closes_at_work_ ? SIGTERM : interrupted_by_;
   const JobStatus status = status_of(endings_, history(), demands_);
   if (!status.reason.empty()) say(status.reason);
   if (failures_ > failures_named) {
@@ -81,6 +80,7 @@ int Supervisor::run() {
 void Supervisor::each_page(auto visit) {
   visit("has started", has_started_all_);
   visit("phase", phase_);
+  visit("closes at work", closes_at_work_);
   visit("restarts", restarts_);
   visit("progress", progress_);
   visit("resumed", resumes_);
@@ -123,6 +123,14 @@ void Supervisor::look_at(Pool& pool) {
     left_out_.erase(rank);
     live_.insert(rank);
   }
+  // Once ranks have begun to finish, the few that are left only seem to be most of the job.
+  const membership::Job* const job = newest_stage();
+  const auto has_finished = [&](const wire::Member& each) {
+    return !each.is_vacancy() && !job->holds(each) && job->is_in_view(each) &&
+           !job->has_dismissed(each.life);
+  };
+  closes_at_work_ = pool.is_closing() && (closes_at_work_ || job == nullptr ||
+                                          std::ranges::none_of(job->roster(), has_finished));
   if (pool.is_closed() && interrupted_by_ == 0) interrupt(SIGTERM);
 }
 

@@ -160,6 +160,7 @@ class Supervisor {
   Phase phase_ = Phase::running;
   std::optional<Clock::time_point> deadline_;
   StoppedRanks stops_{ranks_, recovery_.is_on()};
+  bool closes_at_work_ = false;  ///< The pool is ending the job for its hosts' notices.
   bool lacks_a_majority_ = false;
   int interrupted_by_ = 0;
   unsigned failures_ = 0;
