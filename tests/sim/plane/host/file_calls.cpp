@@ -11,6 +11,7 @@
 
 #include "os/socket.hpp"
 #include "tests/sim/plane/host/calls.hpp"
+#include "tests/sim/plane/host/pipe.hpp"
 #include "tests/sim/plane/host/socket.hpp"
 
 namespace landfall::sim::plane {
@@ -43,14 +44,15 @@ int give(const wire::Endpoint& endpoint, sockaddr* address, socklen_t* length) {
 }
 
 ssize_t read_from(int descriptor, std::span<const iovec> parts) {
-  const ssize_t moved = with(descriptor, [&](Socket& socket) { return socket.read(parts); });
+  const ssize_t moved = with<Stream>(descriptor, [&](Stream& from) { return from.read(parts); });
   return moved < 0 ? result_of(static_cast<int>(-moved)) : moved;
 }
 
 ssize_t write_to(int descriptor, std::span<const iovec> parts) {
   std::string bytes;
   for (const iovec& part : parts) bytes.append(static_cast<char*>(part.iov_base), part.iov_len);
-  const ssize_t moved = with(descriptor, [&](Socket& to) { return to.write(std::move(bytes)); });
+  const ssize_t moved =
+      with<Stream>(descriptor, [&](Stream& to) { return to.write(std::move(bytes)); });
   if (moved < 0) return result_of(static_cast<int>(-moved));
   world().note_write();
   return moved;
@@ -61,6 +63,12 @@ int wait_for_events(int descriptor, epoll_event* events, int most, int milliseco
     world().await_files([&] { return epoll.events() != 0; }, deadline_in(milliseconds));
     return static_cast<int>(epoll.collect({events, static_cast<std::size_t>(most)}));
   });
+}
+
+bool is_simulated(int descriptor) { return find_file(descriptor) != nullptr; }
+
+std::string name_in(const sockaddr* address, socklen_t length) {
+  return {reinterpret_cast<const char*>(address), length};
 }
 
 tcp_info statistics_of(const Socket& socket) {
@@ -75,6 +83,7 @@ tcp_info statistics_of(const Socket& socket) {
 }  // namespace
 
 HOST_CALL(socket, int, (int family, int type, int protocol), (family, type, protocol)) {
+  if (family == AF_UNIX) return open_file<Pipe>();
   if (family != AF_INET) return result_of(EAFNOSUPPORT);
   const int descriptor = open_file<Socket>();
   find_file<Socket>(descriptor)->is_datagram = (type & SOCK_DGRAM) != 0;
@@ -82,10 +91,13 @@ HOST_CALL(socket, int, (int family, int type, int protocol), (family, type, prot
 }
 
 HOST_CALL(bind, int, (int fd, const sockaddr* address, socklen_t length), (fd, address, length)) {
+  if (auto* const local = find_file<Pipe>(fd))
+    return result_of(local->listen_as(name_in(address, length)));
   return with(fd, [&](Socket& it) { return result_of(it.bind(os::endpoint_of(*address))); });
 }
 
 HOST_CALL(listen, int, (int fd, int backlog), (fd, backlog)) {
+  if (find_file<Pipe>(fd) != nullptr) return 0;
   return with(fd, [](Socket& socket) { return result_of(socket.listen()); });
 }
 
@@ -101,6 +113,8 @@ HOST_CALL(accept4, int, (int fd, sockaddr* address, socklen_t* length, int flags
 
 HOST_CALL(connect, int, (int fd, const sockaddr* address, socklen_t length),
           (fd, address, length)) {
+  if (auto* const local = find_file<Pipe>(fd))
+    return result_of(local->call(name_in(address, length)));
   return with(fd, [&](Socket& socket) {
     socket.aim_at(os::endpoint_of(*address));
     if (socket.is_datagram) return 0;
@@ -111,6 +125,16 @@ HOST_CALL(connect, int, (int fd, const sockaddr* address, socklen_t length),
 
 HOST_CALL(recv, ssize_t, (int fd, void* bytes, size_t size, int flags), (fd, bytes, size, flags)) {
   return read_from(fd, std::array{iovec{bytes, size}});
+}
+
+HOST_CALL(read, ssize_t, (int fd, void* bytes, size_t size), (fd, bytes, size)) {
+  if (!is_simulated(fd)) return __real_read(fd, bytes, size);
+  return read_from(fd, std::array{iovec{bytes, size}});
+}
+
+HOST_CALL(write, ssize_t, (int fd, const void* bytes, size_t size), (fd, bytes, size)) {
+  if (!is_simulated(fd)) return __real_write(fd, bytes, size);
+  return write_to(fd, std::array{iovec{const_cast<void*>(bytes), size}});
 }
 
 HOST_CALL(recvmsg, ssize_t, (int fd, msghdr* message, int flags), (fd, message, flags)) {
@@ -127,14 +151,14 @@ HOST_CALL(sendmsg, ssize_t, (int fd, const msghdr* message, int flags), (fd, mes
 }
 
 HOST_CALL(shutdown, int, (int fd, int how), (fd, how)) {
-  return with(fd, [](Socket& socket) {
-    socket.shut_down();
+  return with<Stream>(fd, [](Stream& stream) {
+    stream.shut_down();
     return 0;
   });
 }
 
 HOST_CALL(close, int, (int fd), (fd)) {
-  if (fd < first_descriptor) return __real_close(fd);
+  if (fd < first_descriptor && !is_simulated(fd)) return __real_close(fd);
   close_file(fd);
   return 0;
 }
@@ -161,6 +185,10 @@ HOST_CALL(setsockopt, int, (int fd, int level, int option, const void* value, so
 
 HOST_CALL(getsockopt, int, (int fd, int level, int option, void* value, socklen_t* length),
           (fd, level, option, value, length)) {
+  if (const auto* const local = find_file<Pipe>(fd); local != nullptr && option == SO_PEERCRED) {
+    *static_cast<ucred*>(value) = {local->callee(), geteuid(), getegid()};
+    return 0;
+  }
   return with(fd, [&](Socket& socket) {
     if (level != IPPROTO_TCP || option != TCP_INFO) return result_of(ENOPROTOOPT);
     const tcp_info info = statistics_of(socket);
@@ -170,6 +198,10 @@ HOST_CALL(getsockopt, int, (int fd, int level, int option, void* value, socklen_
 }
 
 HOST_CALL(ioctl, int, (int fd, unsigned long request, void* value), (fd, request, value)) {
+  if (const auto* const stream = find_file<Stream>(fd); stream != nullptr && request == FIONREAD) {
+    *static_cast<int*>(value) = static_cast<int>(stream->unread_bytes());
+    return 0;
+  }
   return with(fd, [&](Socket& socket) {
     if (request != SIOCOUTQ) return result_of(EOPNOTSUPP);
     *static_cast<int*>(value) = static_cast<int>(socket.unacknowledged_bytes());

@@ -10,6 +10,14 @@ void File::note_change() {
   Scheduler::instance().note_change(owner_);
 }
 
+ssize_t scatter(std::string& bytes, std::span<const iovec> into) {
+  std::size_t moved = 0;
+  for (const iovec& part : into)
+    moved += bytes.copy(static_cast<char*>(part.iov_base), part.iov_len, moved);
+  bytes.erase(0, moved);
+  return static_cast<ssize_t>(moved);
+}
+
 void Counter::add(std::uint64_t count) {
   count_ += count;
   note_change();
@@ -60,7 +68,8 @@ std::size_t Epoll::collect(std::span<epoll_event> into) {
 int add_file(std::shared_ptr<File> file) {
   auto& files = Scheduler::caller()->files;
   int descriptor = first_descriptor;
-  for (auto taken = files.begin(); taken != files.end() && taken->first == descriptor; ++taken)
+  for (auto taken = files.lower_bound(descriptor);
+       taken != files.end() && taken->first == descriptor; ++taken)
     ++descriptor;
   files.emplace(descriptor, std::move(file));
   return descriptor;

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/uio.h>
 
 #include <span>
 
@@ -9,7 +10,8 @@
 
 namespace landfall::sim::plane {
 
-/// Lower descriptors are the real host's, such as those of a job folder's files.
+/// Lower descriptors are the real host's, such as those of a job folder's files, but for any
+/// standard streams that a process has been given.
 inline constexpr int first_descriptor = 1 << 24;
 
 /// What a simulated descriptor stands for.
@@ -32,6 +34,20 @@ class File {
  private:
   std::uint64_t changes_ = 1;
 };
+
+/// Bytes in order. The calls never wait, and return a count or a negated errno value.
+class Stream : public File {
+ public:
+  using File::File;
+
+  virtual ssize_t write(std::string bytes) = 0;
+  virtual ssize_t read(std::span<const iovec> into) = 0;
+  virtual void shut_down() = 0;
+  [[nodiscard]] virtual std::size_t unread_bytes() const = 0;
+};
+
+/// Moves as much as fits from the front of `bytes`.
+ssize_t scatter(std::string& bytes, std::span<const iovec> into);
 
 /// An eventfd, or a timerfd.
 class Counter final : public File, public std::enable_shared_from_this<Counter> {

@@ -35,9 +35,5 @@ MISSING_HOST_CALL(select)
 MISSING_HOST_CALL(sem_timedwait)
 MISSING_HOST_CALL(sleep)
 MISSING_HOST_CALL(usleep)
-// std::thread's constructor. The library has os::Thread.
-// clang-format off
-MISSING_HOST_CALL(_ZNSt6thread15_M_start_threadESt10unique_ptrINS_6_StateESt14default_deleteIS1_EEPFvvE)
-// clang-format on
 
 }  // namespace landfall::sim::plane

@@ -8,6 +8,7 @@
 namespace landfall::sim::plane {
 
 class Network;
+class Pipe;
 class Socket;
 
 /// A machine with one network card.
@@ -17,6 +18,7 @@ struct Host {
   std::filesystem::path temporary_folder;
   bool is_up = true;
   std::map<std::uint16_t, Socket*> listeners{};
+  std::map<std::string, Pipe*> local_listeners{};  ///< Unix sockets, by their abstract names.
   std::uint16_t ports_given = 0;
   std::uint64_t calls = 0;  ///< To and from other hosts.
 

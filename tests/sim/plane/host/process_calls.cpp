@@ -117,7 +117,11 @@ HOST_CALL(sched_getscheduler, int, (pid_t id), (id)) { return SCHED_OTHER; }
 HOST_CALL(getpriority, int, (int which, id_t who), (which, who)) { return 0; }
 
 /// The handlers of exit do not run, since all simulated processes share them.
-HOST_CALL(exit, void, (int status), (status)) { world().end(*Scheduler::caller(), status); }
+HOST_CALL(exit, void, (int status), (status)) {
+  Process& process = *Scheduler::caller();
+  if (process.at_exit) process.at_exit(status);
+  world().end(process, status);
+}
 
 HOST_CALL(_Exit, void, (int status), (status)) { world().end(*Scheduler::caller(), status); }
 

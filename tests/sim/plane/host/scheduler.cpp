@@ -88,6 +88,7 @@ void Scheduler::pass_turn(Thread& self) {
   ++turns_;
   turn_began_ = now_;
   if (&next == &self) return;
+  if (next.process != nullptr && next.process->on_turn) next.process->on_turn();
   sem_post(&next.turn);
   await_turn(self);
 }
@@ -201,6 +202,7 @@ void Scheduler::end(Process& process, int status) {
   process.status = status;
   trace("{} ends with {}", process.name, status);
   for (const auto& [number, file] : std::exchange(process.files, {})) file->close();
+  if (process.after_end) process.after_end();
   if (caller() == &process) wait_until(never);
 }
 

@@ -24,6 +24,7 @@ struct Process {
   Host& host;
   std::string name;
   std::map<std::string, std::string> environment{};
+  pid_t id = 0;  ///< Only where a launcher is simulated.
   std::map<int, std::shared_ptr<File>> files{};
   std::vector<Thread*> pollers{};  ///< Its threads that wait for a file.
   std::vector<Thread*> stopped{};  ///< Those that would run, but for a pause.
@@ -32,6 +33,12 @@ struct Process {
   std::optional<int> status{};  ///< Once it has ended.
   /// While it counts down, each write to a socket takes one off. See `Scheduler::await_writes`.
   unsigned writes_left = 0;
+  /// It runs just before one of its threads gets the turn from another.
+  std::function<void()> on_turn{};
+  /// It runs in the process, when that calls `exit`.
+  std::function<void(int)> at_exit{};
+  /// It runs once the process has ended in any way, and must not wait.
+  std::function<void()> after_end{};
 };
 
 struct Thread {

@@ -78,11 +78,7 @@ ssize_t Socket::read(std::span<const iovec> into) {
     if (error_ != 0) return -std::exchange(error_, 0);
     return state_ == State::broken ? 0 : -EAGAIN;
   }
-  std::size_t moved = 0;
-  for (const iovec& part : into)
-    moved += unread_.copy(static_cast<char*>(part.iov_base), part.iov_len, moved);
-  unread_.erase(0, moved);
-  return static_cast<ssize_t>(moved);
+  return scatter(unread_, into);
 }
 
 void Socket::shut_down() {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/uio.h>
-
 #include "tests/sim/plane/host/files.hpp"
 #include "tests/sim/plane/host/network.hpp"
 
@@ -11,9 +9,9 @@ namespace landfall::sim::plane {
 /// after doubling pauses, and an end is orderly, a reset or silent. Its buffers never fill.
 ///
 /// Calls return an errno value or 0, and those that move bytes a count or a negated errno value.
-class Socket final : public File, public std::enable_shared_from_this<Socket> {
+class Socket final : public Stream, public std::enable_shared_from_this<Socket> {
  public:
-  using File::File;
+  using Stream::Stream;
 
   int bind(const wire::Endpoint& endpoint);
   int listen();
@@ -21,14 +19,15 @@ class Socket final : public File, public std::enable_shared_from_this<Socket> {
   /// Only chooses its own address, as `connect` does for a datagram socket.
   void aim_at(const wire::Endpoint& endpoint);
   void connect();
-  ssize_t write(std::string bytes);
-  ssize_t read(std::span<const iovec> into);
-  void shut_down();
+  ssize_t write(std::string bytes) override;
+  ssize_t read(std::span<const iovec> into) override;
+  void shut_down() override;
   void close() override;
   /// As a middlebox does, to both ends.
   void reset_both_ends();
 
   [[nodiscard]] std::uint32_t events() const override;
+  [[nodiscard]] std::size_t unread_bytes() const override { return unread_.size(); }
   [[nodiscard]] bool is_connected() const { return state_ == State::connected; }
   [[nodiscard]] const wire::Endpoint& local() const { return local_; }
   [[nodiscard]] const wire::Endpoint& remote() const { return remote_; }

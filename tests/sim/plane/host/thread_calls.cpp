@@ -5,6 +5,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <thread>
 
 #include "tests/sim/plane/host/calls.hpp"
 
@@ -79,6 +80,24 @@ HOST_CALL(pthread_join, int, (pthread_t handle, void** result), (handle, result)
 HOST_CALL(pthread_detach, int, (pthread_t handle), (handle)) {
   world().detach_thread(handle);
   return 0;
+}
+
+// std::thread's constructor, join and detach. The object is nothing but its handle.
+// clang-format off
+HOST_CALL(_ZNSt6thread15_M_start_threadESt10unique_ptrINS_6_StateESt14default_deleteIS1_EEPFvvE,
+          void, (pthread_t* self, std::thread::_State_ptr* body, void* unused), (self, body, unused)) {
+  const std::shared_ptr<std::thread::_State> state = std::move(*body);
+  *self = world().start_thread(*Scheduler::caller(), [state] { state->_M_run(); });
+}
+// clang-format on
+
+HOST_CALL(_ZNSt6thread4joinEv, void, (pthread_t * self), (self)) {
+  world().join_thread(*self);
+  *self = {};
+}
+
+HOST_CALL(_ZNSt6thread6detachEv, void, (pthread_t * self), (self)) {
+  world().detach_thread(std::exchange(*self, {}));
 }
 
 HOST_CALL(pthread_mutex_lock, int, (pthread_mutex_t * mutex), (mutex)) {

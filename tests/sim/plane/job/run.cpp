@@ -31,42 +31,37 @@ struct Report {
   throw std::system_error(errno, std::generic_category(), what);
 }
 
-[[noreturn]] void end_child(const Witness& witness, Report& report) {
+[[noreturn]] void end_child(Report& report, const Outcome& outcome) {
   const Scheduler& world = Scheduler::instance();
+  outcome.violation.copy(report.violation.data(), report.violation.size() - 1);
+  report.tally = outcome.tally;
   report.tally.simulated_s = seconds(world.now() - Scheduler::dawn);
   report.tally.turns = world.turns();
   report.tally.digest = world.digest();
-  report.tally.views = witness.newest_view();
-  report.tally.commits = witness.commits();
   report.is_whole = true;
   // The other threads stand in the middle of their work, so nothing may be destroyed or checked.
-  raise(SIGKILL);
+  // This call is not simulated, as `raise` may be.
+  pthread_kill(pthread_self(), SIGKILL);
   std::abort();
 }
 
-[[noreturn]] void play(const Request& request, const std::filesystem::path& scratch,
-                       Report& report) {
+[[noreturn]] void be_the_child(std::uint64_t seed, bool is_traced, const Play& play,
+                               const std::filesystem::path& scratch, Report& report) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   alarm(longest_run_s);
-  if (!request.is_traced) {
+  if (!is_traced) {
     const int output = open((scratch / "output").c_str(), O_WRONLY | O_CREAT, S_IRUSR | S_IWUSR);
     dup2(output, STDOUT_FILENO);
     dup2(output, STDERR_FILENO);
   }
-  const Scheduler world(request.seed, request.is_traced);
-  Cluster cluster(request.layout.value_or(choose_layout()), scratch,
-                  [&](std::string_view rule, const std::string& text) {
-                    fmt::format_to_n(report.violation.data(), report.violation.size() - 1, "{}: {}",
-                                     rule, text);
-                    end_child(cluster.witness, report);
-                  });
-  report.tally.has_finished = play_schedule(cluster, request.choice, request.episode);
-  end_child(cluster.witness, report);
+  const Scheduler world(seed, is_traced);
+  play(scratch, [&](const Outcome& outcome) { end_child(report, outcome); });
+  std::abort();
 }
 
 }  // namespace
 
-Outcome run_schedule(const Request& request) {
+Outcome run_in_a_child(std::uint64_t seed, bool is_traced, const Play& play) {
   std::string scratch = std::filesystem::temp_directory_path() / "landfall-plane-XXXXXX";
   if (mkdtemp(scratch.data()) == nullptr) fail("mkdtemp");
   const absl::Cleanup remove = [&] { std::filesystem::remove_all(scratch); };
@@ -79,13 +74,29 @@ Outcome run_schedule(const Request& request) {
   const pid_t child = fork();
   if (child < 0) fail("fork");
   // An exception must not carry the child into its parent's code.
-  if (child == 0) [&]() noexcept { play(request, scratch, report); }();
+  if (child == 0) [&]() noexcept { be_the_child(seed, is_traced, play, scratch, report); }();
   int status = 0;
   waitpid(child, &status, 0);
   if (report.is_whole) return {report.violation.data(), report.tally};
-  const std::string output =
-      request.is_traced ? "" : bootstrap::read_file(scratch + "/output", "output");
+  const std::string output = is_traced ? "" : bootstrap::read_file(scratch + "/output", "output");
   return {fmt::format("crash: the run ended with the wait status {}\n{}", status, output), {}};
+}
+
+Outcome run_schedule(const Request& request) {
+  const auto play = [&](const std::filesystem::path& scratch, const Conclude& conclude) {
+    const auto end = [&](const Witness& witness, std::string violation, bool has_finished) {
+      conclude({std::move(violation),
+                {.views = witness.newest_view(),
+                 .commits = witness.commits(),
+                 .has_finished = has_finished}});
+    };
+    Cluster cluster(request.layout.value_or(choose_layout()), scratch,
+                    [&](std::string_view rule, const std::string& text) {
+                      end(cluster.witness, fmt::format("{}: {}", rule, text), false);
+                    });
+    end(cluster.witness, {}, play_schedule(cluster, request.choice, request.episode));
+  };
+  return run_in_a_child(request.seed, request.is_traced, play);
 }
 
 }  // namespace landfall::sim::plane

@@ -31,7 +31,14 @@ struct Outcome {
   Tally tally;
 };
 
-/// Plays one schedule in a child process. The caller must have no other threads.
+/// Ends the child, and so never returns. It adds the scheduler's figures to the tally.
+using Conclude = std::function<void(const Outcome&)>;
+/// Gets an empty folder, and must conclude.
+using Play = std::function<void(const std::filesystem::path&, const Conclude&)>;
+/// Plays in a child process, which has a `Scheduler`. The caller must have no other threads.
+Outcome run_in_a_child(std::uint64_t seed, bool is_traced, const Play& play);
+
+/// Plays one schedule in such a child.
 Outcome run_schedule(const Request& request);
 
 }  // namespace landfall::sim::plane

@@ -1,0 +1,1 @@
+landfall_test_suite(landfall_launcher_sim)
