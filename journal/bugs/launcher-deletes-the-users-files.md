@@ -5,7 +5,7 @@ The job gave 0, `finish` had deleted the checkpoint, and the result was gone.
 
 **Cause.** The guardian removed every file there that was not a checkpoint or a report.
 
-**Fix.** It removes only the names that Landfall makes, from one list, and then the folder if that is empty. That holds for the default folder
+**Fix.** It removes only the names that Landfall makes, from one list, and then the empty folders, such as a finished job's checkpoint folder. That holds for the default folder
 under `TMPDIR` too, so `replay` and `bench` keep their own files beside it. The next launcher takes a folder that has only the user's files
 left, so the same command runs again. A detached job's first host refuses a folder that has other files, which it might overwrite.
 

@@ -40,7 +40,7 @@ is_own() { [ ! -L "$1" ] && [ "$(stat -c %u "$1")" = "$owner" ]; }
 remove() {
   [ -z "$2" ] || {
     find . -maxdepth 2 ! -type d | grep -E "$3" | xargs rm -f left-by-landfall
-    find . -maxdepth 1 | grep -E '^\./stage-[0-9a-f]{16}$' | xargs rmdir
+    find . -mindepth 1 -type d ! -path '*/checkpoint-*' -empty -delete
   }
   [ ! "$2" -ef . ] || rmdir -- "$2"
   is_left=$?
