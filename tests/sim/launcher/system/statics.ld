@@ -6,9 +6,9 @@ SECTIONS {
     landfall_statics_begin = .;
     *liblandfall_launch.a:signal_queue.cpp.o(.data)
     *liblandfall_launch.a:*(.bss)
-    *liblandfall.a:notes.cpp.o(.bss)
-    *liblandfall.a:held_signal.cpp.o(.bss)
-    *liblandfall.a:exit_check.cpp.o(.bss)
+    *liblandfall.a:notes.cpp.o(.data .bss)
+    *liblandfall.a:held_signal.cpp.o(.data .bss)
+    *liblandfall.a:exit_check.cpp.o(.data .bss)
     . = ALIGN(8);
     landfall_statics_end = .;
   }
