@@ -16,20 +16,20 @@ namespace {
 
 std::atomic<bool> has_failed_to_flush = false;
 
-bool has_its_own_buffer() { return dynamic_cast<std::filebuf*>(std::cout.rdbuf()) != nullptr; }
-
 }  // namespace
 
+/// The stream's state says nothing, since programs set it to silence a rank.
 void flush_own_stream() {
-  if (has_its_own_buffer())
-    has_failed_to_flush = std::cout.rdbuf()->pubsync() != 0 || std::cout.bad();
+  auto* const buffer = dynamic_cast<std::filebuf*>(std::cout.rdbuf());
+  has_failed_to_flush = buffer != nullptr && buffer->is_open() && buffer->pubsync() != 0;
 }
 
 void write_own_output() {
   struct stat output {};
-  const bool is_a_file = ::fstat(STDOUT_FILENO, &output) == 0 && S_ISREG(output.st_mode);
+  const int file = ::fileno(stdout);
+  if (::fstat(file, &output) != 0 && errno == EBADF) return;  // The program has closed it.
   if (!has_failed_to_flush && std::fflush(stdout) == 0 && std::ferror(stdout) == 0 &&
-      (!is_a_file || ::fdatasync(STDOUT_FILENO) == 0 || errno == EINVAL))
+      (!S_ISREG(output.st_mode) || ::fdatasync(file) == 0 || errno == EINVAL))
     return;
   fail(ErrorCode::bad_checkpoint,
        "not all of its standard output could be written, so the checkpoint stays");
