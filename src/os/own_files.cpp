@@ -8,17 +8,28 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <charconv>
 #include <climits>
 #include <string_view>
 
 namespace landfall::os {
 namespace {
 
-bool is_own(const Descriptor& folder) {
+constexpr std::string_view prefix = "landfall-";
+
+uid_t owner_in(std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  if (!name.starts_with(prefix)) return ::geteuid();
+  uid_t owner = 0;
+  const auto [end, error] = std::from_chars(name.begin() + prefix.size(), name.end(), owner);
+  return error == std::errc() && end != name.end() && *end == '-' ? owner : ::geteuid();
+}
+
+bool is_own(const Descriptor& folder, uid_t owner) {
   struct stat status {};
   if (::fstat(folder.get(), &status) != 0 || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0)
     return false;
-  if (status.st_uid == ::geteuid()) return true;
+  if (status.st_uid == ::geteuid() || status.st_uid == owner) return true;
   // A file server may know this user by another number. It has let us into a folder that is closed
   // to all but its owner.
   if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) return false;
@@ -31,9 +42,13 @@ bool is_own(const Descriptor& folder) {
 
 }  // namespace
 
+std::string pattern_of_own_folder() {
+  return std::string(prefix) + std::to_string(::geteuid()) + "-XXXXXX";
+}
+
 Descriptor open_own_folder(const char* path) {
   Descriptor folder(::open(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-  if (!folder || is_own(folder)) return folder;
+  if (!folder || is_own(folder, owner_in(path))) return folder;
   folder = {};
   errno = EPERM;
   return {};

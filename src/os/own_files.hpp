@@ -9,6 +9,8 @@
 // read.
 namespace landfall::os {
 
+/// A name for `mkdtemp`. It has the owner in it, for a rank that runs as root in a user's job.
+std::string pattern_of_own_folder();
 /// Empty unless it is no link, and no other user can have put anything there.
 Descriptor open_own_folder(const char* path);
 /// As `open` with the mode 0600, for a file in such a folder that is no link either.

@@ -99,7 +99,7 @@ fs::path make_scratch() {
   std::error_code error;
   const fs::path parent = fs::temp_directory_path(error);
   if (error) throw std::system_error(error, "cannot use the folder that TMPDIR names");
-  return make_folder(fs::absolute(parent) / "landfall-XXXXXX");
+  return make_folder(fs::absolute(parent) / os::pattern_of_own_folder());
 }
 
 }  // namespace
