@@ -13,3 +13,7 @@ free the ids of ended ranks, which it keeps until it has killed their groups.
 **Test.** `launcher/first_process_leaves_zombies`.
 
 **Cost.** One more process in such a container.
+
+**A regression of this fix,** found by the next model-made test: a SIGINT for the process group reached the launcher twice, and cut a
+save short. The child now has a session of its own, and process 1 another name. `launcher/first_process_doubles_signals` shows it.
+And Ctrl-Z stopped the child for good. Process 1 now passes on no signal that stops.

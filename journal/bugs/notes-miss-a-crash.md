@@ -21,3 +21,7 @@ The log cannot stand in for the notes. It has each join, but no close of the ran
 `exec_of_the_next_stage_fails_the_job`.
 
 **Cost.** A rank has one more descriptor, and its parent 4 KiB for it.
+
+**A regression of this fix,** found by the next model-made test: a record in the file always counted as newer than those in memory. An
+earlier program then hid the running one, whose host was not drained. Records are now ordered by the times of their joins.
+`launcher/stale_notes_hide_the_solver` shows it.

@@ -14,3 +14,7 @@ closes counts only if no member had finished by then.
 **Test.** `launcher/one_hosts_sigterm_by_name_gives_0` and `launcher/notice_fails_a_finished_job`.
 
 **Cost.** A program that handles SIGTERM itself, and ends under a notice with no final commit, gives 143 even if its work is done.
+
+**A regression of this fix,** found by the next model-made test: a script's last program that never asks for notices has no handler of
+Landfall's, so its finished job gave 143. A program that has never touched SIGTERM now counts as unsignalled too, since it would have
+died. `launcher/notice_fails_a_finished_script` shows it.

@@ -52,10 +52,19 @@ void handle_sigterm(int /*number*/, siginfo_t* info, void* /*context*/) {
   errno = saved;
 }
 
+/// A handler that has put the default back has left its flags. A blocked signal may be waited for.
+bool is_untouched() {
+  struct sigaction current {};
+  ::sigaction(SIGTERM, nullptr, &current);
+  sigset_t blocked;
+  ::pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
+  return current.sa_handler == SIG_DFL && current.sa_flags == 0 &&
+         ::sigismember(&blocked, SIGTERM) == 0;
+}
+
 [[gnu::destructor]] void stop_handling_sigterm() {
-  if (!is_handled_here()) return;
-  leave_note(Note::left_sigterm_alone);
-  std::signal(SIGTERM, SIG_DFL);
+  if (is_handled_here() || is_untouched()) leave_note(Note::left_sigterm_alone);
+  if (is_handled_here()) std::signal(SIGTERM, SIG_DFL);
 }
 
 }  // namespace

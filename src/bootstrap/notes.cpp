@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <charconv>
@@ -22,7 +23,8 @@ namespace landfall::bootstrap {
 namespace {
 
 constexpr int digit_base = 32;
-constexpr unsigned most_start_marks = 10'000'000;
+constexpr std::int64_t longest_timeout_ms = 9'999'999'999;
+constexpr std::int64_t most_start_marks = 9'999'999;
 
 // A note may be left while memory is short or the process exits, so nothing here allocates or has
 // a destructor.
@@ -34,7 +36,8 @@ std::atomic<std::uint64_t> own_life = 0;
 std::atomic<unsigned> own_sum = 0;
 std::atomic<int> own_status = 0;
 std::atomic<pid_t> own_process = 0;
-std::atomic<unsigned> own_start = 0;
+std::atomic<std::int64_t> own_start = 0;
+std::atomic<std::int64_t> joined_at_ms = 0;
 std::atomic<std::int64_t> own_timeout_ms = 0;
 
 unsigned without_the_hidden(unsigned sum) {
@@ -67,10 +70,11 @@ void write_to(int file) {
   for (std::pair written(~0U, 0); written != std::pair(own_sum.load(), own_status.load());) {
     written = {own_sum, own_status};
     std::array<char, note_record_bytes> text{};
-    fmt::format_to_n(text.data(), text.size(), "{}{:016x}\n{:<10}\n{:<20}\n{}\n{:<3}\n{:<7}\n",
-                     one_digit(without_the_hidden(written.first)), own_life.load(),
-                     own_process.load(), own_timeout_ms.load(),
-                     one_digit(written.first / digit_base), written.second, own_start.load());
+    fmt::format_to_n(
+        text.data(), text.size(), "{}{:016x}\n{:<7}\n{:<10}\n{}\n{:<3}\n{:<7}\n{:<12}\n",
+        one_digit(without_the_hidden(written.first)), own_life.load(), own_process.load(),
+        own_timeout_ms.load(), one_digit(written.first / digit_base), written.second,
+        own_start.load(), joined_at_ms.load());
     std::ignore = ::pwrite(file, text.data(), text.size(), own_offset);
   }
 }
@@ -83,19 +87,20 @@ void write_notes() {
 }
 
 /// In containers, one program after the other may have the same process id. 0 without /proc.
-unsigned mark_of_own_start() {
+std::int64_t mark_of_own_start() {
   std::string line;
   std::getline(std::ifstream("/proc/self/stat"), line);
   const std::string after_the_name = line.substr(line.rfind(')') + 1);
   const std::vector<std::string_view> fields = split(trim(after_the_name), ' ');
   constexpr std::size_t start_time = 19;
   if (fields.size() <= start_time) return 0;
-  return parse_number<std::uint64_t>(fields[start_time]).value_or(0) % (most_start_marks - 1) + 1;
+  return parse_number<std::int64_t>(fields[start_time]).value_or(0) % most_start_marks + 1;
 }
 
 struct Record {
   Notes notes{};
-  unsigned start = 0;
+  std::int64_t start = 0;
+  std::int64_t joined_at_ms = 0;
 };
 
 Record parse_record(std::string_view text) {
@@ -115,6 +120,7 @@ Record parse_record(std::string_view text) {
   notes.sum += next_digit * digit_base;
   notes.status = static_cast<int>(number_in(4));
   record.start = number_in(5);
+  record.joined_at_ms = number_in(6);
   return record;
 }
 
@@ -139,7 +145,7 @@ std::optional<std::size_t> choose_record(std::string_view records, bool is_alone
   const std::size_t count =
       (records.find_last_not_of('\0') + note_record_bytes) / note_record_bytes;
   if (count == 0) return 0;
-  const auto [last, start] = parse_record(records.substr((count - 1) * note_record_bytes));
+  const auto [last, start, joined] = parse_record(records.substr((count - 1) * note_record_bytes));
   const bool has_own_id = last.process == own_process;
   // An earlier image of this process has not failed, since it has come to this one.
   if (!last.has_failed() || (has_own_id && start == own_start && start != 0)) return count - 1;
@@ -172,10 +178,15 @@ void take_a_record(bool is_alone) {
 }  // namespace
 
 Notes Notes::parse(std::string_view text) {
-  Notes notes;
+  std::vector<Record> records;
   for (std::size_t at = 0; at < text.size(); at += note_record_bytes) {
-    Notes next = parse_record(text.substr(at, note_record_bytes)).notes;
-    if (next.sum == 0) continue;
+    Record record = parse_record(text.substr(at, note_record_bytes));
+    if (record.notes.sum != 0) records.push_back(std::move(record));
+  }
+  // Some of a script's programs may have used the board, and others the file.
+  std::ranges::stable_sort(records, {}, &Record::joined_at_ms);
+  Notes notes;
+  for (auto& [next, start, joined] : records) {
     next.earlier = std::move(notes.earlier);
     if (notes.has_failed()) next.earlier.push_back({notes.life, notes.status});
     notes = std::move(next);
@@ -189,7 +200,8 @@ void begin_notes(std::uint64_t life, const Options& options) {
   if (is_alone && (is_elsewhere || !launchers_variable(meeting_variable).empty())) return;
   const bool is_new = own_process.exchange(::getpid()) != ::getpid();
   own_life = life;
-  own_timeout_ms = options.peer_timeout.count();
+  joined_at_ms = Clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+  own_timeout_ms = std::min<std::int64_t>(options.peer_timeout.count(), longest_timeout_ms);
   own_sum = static_cast<unsigned>(Note::joined);
   is_new ? take_a_record(is_alone) : write_notes();
 }

@@ -25,7 +25,7 @@ inline constexpr std::size_t most_note_bytes = 64 * note_record_bytes;
 
 /// A record has one digit in base 32, the sum of these, and then the process's life in hexadecimal.
 /// Its next lines have the process id, the `peer_timeout` in milliseconds, the next digit of the
-/// sum, `Notes::status`, and a mark of when the process began.
+/// sum, `Notes::status`, a mark of when the process began, and when it joined.
 enum class Note : std::uint16_t {
   joined = 1,
   lost_a_peer = 2,  ///< An operation has failed because of another rank.

@@ -1,5 +1,6 @@
 #include "launch/process/inheritance.hpp"
 
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -15,12 +16,12 @@ namespace landfall::launch {
 namespace {
 
 [[noreturn]] void reap_until_the_end_of(pid_t child, const sigset_t& all) {
+  ::prctl(PR_SET_NAME, "reaper");
   for (;;) {
-    siginfo_t info{};
-    const int number = ::sigwaitinfo(&all, &info);
-    // A terminal's keys signal the child too.
-    const bool is_typed = info.si_code == SI_KERNEL && number != SIGHUP;
-    if (number > 0 && number != SIGCHLD && !is_typed) ::kill(child, number);
+    const int number = ::sigwaitinfo(&all, nullptr);
+    // Process 1 cannot stop, so no shell would know to wake the child again.
+    const bool stops = number == SIGTSTP || number == SIGTTIN || number == SIGTTOU;
+    if (number > 0 && number != SIGCHLD && !stops) ::kill(child, number);
     int status = 0;
     for (pid_t ended = 0; (ended = ::waitpid(-1, &status, WNOHANG)) > 0;) {
       if (ended == child) ::_exit(WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
@@ -51,6 +52,8 @@ void leave_orphans_to_a_parent() {
   ::pthread_sigmask(SIG_SETMASK, &all, &before);
   if (const pid_t child = checked(::fork(), "start another process (see ulimit -u)"))
     reap_until_the_end_of(child, all);
+  // The two share no group, terminal or name, so one signal does not reach both.
+  ::setsid();
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
