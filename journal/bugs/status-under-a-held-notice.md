@@ -18,3 +18,4 @@ closes counts only if no member had finished by then.
 **A regression of this fix,** found by the next model-made test: a script's last program that never asks for notices has no handler of
 Landfall's, so its finished job gave 143. A program that has never touched SIGTERM now counts as unsignalled too, since it would have
 died. `launcher/notice_fails_a_finished_script` shows it.
+One that blocks the signal may take it by `sigwait`, and does count: `launcher/sigterm_taken_by_sigwait_gives_0`.

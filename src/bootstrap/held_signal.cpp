@@ -53,17 +53,17 @@ void handle_sigterm(int /*number*/, siginfo_t* info, void* /*context*/) {
 }
 
 /// A handler that has put the default back has left its flags. A blocked signal may be waited for.
-bool is_untouched() {
+bool is_left_alone() {
   struct sigaction current {};
   ::sigaction(SIGTERM, nullptr, &current);
   sigset_t blocked;
   ::pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
-  return current.sa_handler == SIG_DFL && current.sa_flags == 0 &&
-         ::sigismember(&blocked, SIGTERM) == 0;
+  const bool is_untouched = current.sa_handler == SIG_DFL && current.sa_flags == 0;
+  return (is_untouched || is_handled_here()) && ::sigismember(&blocked, SIGTERM) == 0;
 }
 
 [[gnu::destructor]] void stop_handling_sigterm() {
-  if (is_handled_here() || is_untouched()) leave_note(Note::left_sigterm_alone);
+  if (is_left_alone()) leave_note(Note::left_sigterm_alone);
   if (is_handled_here()) std::signal(SIGTERM, SIG_DFL);
 }
 

@@ -1,5 +1,6 @@
 // Saves a step each 20 ms, without end. Once any rank has had SIGTERM, all exit with 0 after their
-// next save. Each leaves its process id in the file `working.RANK`.
+// next save. Each leaves its process id in the file `working.RANK`. With an argument, a thread
+// takes the signal by `sigwait`, and no handler is installed.
 #include <unistd.h>
 
 #include <array>
@@ -32,10 +33,23 @@ void work(const View& view, Checkpoints& checkpoints) {
   }
 }
 
+void await_sigterm_in_a_thread() {
+  sigset_t set;
+  sigemptyset(&set);
+  sigaddset(&set, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &set, nullptr);
+  std::thread([set] {
+    int number = 0;
+    sigwait(&set, &number);
+    is_told_to_end = 1;
+  }).detach();
+}
+
 }  // namespace
 
-int main() try {
-  std::signal(SIGTERM, [](int) { is_told_to_end = 1; });
+int main(int count, char**) try {
+  if (count > 1) await_sigterm_in_a_thread();
+  if (count == 1) std::signal(SIGTERM, [](int) { is_told_to_end = 1; });
   ThreadPool pool;
   const Node node = Node::join(Options::from_environment(), pool);
   Checkpoints checkpoints(node, {.folder = "saves", .subject = "obliger"});

@@ -1,0 +1,18 @@
+#!/usr/bin/env bash
+# On one host, the agent and the rank get SIGTERM, as from `killall landfall obliger`. The rank takes it by `sigwait`. All ranks save and
+# exit with 0 in mid-work, and the others' scripts take 4 s more. The job must give 143. CONTROL: the ranks have a handler instead.
+source "$(dirname "$0")/../harness/hosts.sh"
+build obliger
+make_hosts 3 && seq -f 198.18.5.%g 3 >hosts
+manner=(waits)
+control && manner=()
+start log --hosts hosts --remote-start "$here/fake-ssh" --min-ranks 1 --stage solve -- \
+  sh -c '[ $LANDFALL_RANK = 1 ] && exec "$@"; "$@" && sleep 4' sh ./obliger "${manner[@]}"
+within 20 have 3 'working.*' || broken "the ranks do not work"
+sleep 1.5
+kill -s TERM "$(($(ps -o ppid= "$(<working.1)")))" "$(<working.1)"
+within 30 gone "$job" || bug "the job does not end: $(last log '^landfall:')"
+wait "$job"
+code=$?
+((code == 143)) || bug "the unfinished job gave $code: $(last log '^landfall:')"
+holds "the job gave 143"
