@@ -12,6 +12,9 @@
 //   fork=HOW              Forks while a save is pending; the children call `exit` or `_exit`
 //   patient=1             Asks again for a view after `no_keeper`
 //   hold=PATH             Waits before step S while PATH.S exists, and so for finish and end
+//   once=1                Gives up when its view ends, and leaves the rest to the launcher
+//   quiet=1               Sends nothing while it waits there, as in a long task
+//   every=MS              Keeps both levels, with that `folder_every`
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -69,6 +72,10 @@ void hold(const View& view, const std::string& point) {
     if (held[0] == 0) return;
     if (!has_said) say("waits before " + point + " in view " + to_string(view.number()));
     std::this_thread::sleep_for(10ms);
+    if (!number("quiet", 0)) continue;
+    while (access((arguments["hold"] + '.' + point).c_str(), F_OK) == 0)
+      std::this_thread::sleep_for(10ms);
+    return;
   }
 }
 
@@ -157,7 +164,9 @@ int main(int argc, char** argv) try {
   const Node node = Node::join(Options::from_environment(), pool);
   self = node.rank();
   say("has pid " + to_string(getpid()));
-  Checkpoints checkpoints(node, {.folder = arguments["folder"], .subject = arguments["subject"]});
+  Checkpoints checkpoints(node, {.folder = arguments["folder"],
+                                 .subject = arguments["subject"],
+                                 .folder_every = std::chrono::milliseconds(number("every", 0))});
   for (;;) {
     const auto [error, view] =
         block_on<NextView>([&](auto then) { node.next_view(std::move(then)); });
@@ -166,7 +175,7 @@ int main(int argc, char** argv) try {
     try {
       return work(view, checkpoints, number("parts", node.size()));
     } catch (const Exception& failure) {
-      if (!calls_for_next_view(failure.code())) throw;
+      if (!calls_for_next_view(failure.code()) || number("once", 0)) throw;
     }
   }
 } catch (const std::exception& failure) {

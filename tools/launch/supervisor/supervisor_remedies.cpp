@@ -177,7 +177,10 @@ Ending::Remedy Supervisor::recover_from(const Ending& end) {
 void Supervisor::handle_exit(Ending end) {
   end.note_signal(interrupted_by_);
   if (interrupted_by_ != 0 || phase_ > Phase::reporting) end.cause = Cause::launcher;
-  if (!end.exit.ok() && is_recovering()) end.remedy = recover_from(end);
+  if (!end.exit.ok() && is_recovering()) {
+    stops_.note_end(end, live_, keeps_a_folder(end) && history().jobs().size() == 1 + resumes_);
+    end.remedy = recover_from(end);
+  }
   endings_.push_back(end);
   if (end.remedy != Remedy::none) return;
   live_.erase(end.rank);
