@@ -12,13 +12,12 @@
 #include <array>
 #include <cerrno>
 #include <cstring>
-#include <filesystem>
-#include <fstream>
 #include <span>
 #include <vector>
 
 #include "bootstrap/escaped.hpp"
 #include "bootstrap/failure.hpp"
+#include "bootstrap/script.hpp"
 #include "bootstrap/secret.hpp"
 #include "os/descriptor.hpp"
 #include "wire/layout.hpp"
@@ -101,22 +100,6 @@ std::string hash_of(const dl_phdr_info& executable) {
   if (got < 0) refuse_unknown_executable("/proc/self/exe cannot be read: " + errno_text());
   crypto_generichash_final(&state, hash.data(), hash.size());
   return fmt::format("{:02x}", fmt::join(hash, ""));
-}
-
-/// If the executable is a known interpreter: its first argument that is no option, without the
-/// folder. Other programs' ranks may each have their own arguments.
-std::string script_of_this_process() {
-  constexpr std::array interpreters{"python", "pypy", "julia", "lua", "luajit", "perl", "ruby"};
-  std::error_code error;
-  std::string name = std::filesystem::read_symlink("/proc/self/exe", error).filename();
-  name.resize(std::min(name.size(), name.find_first_of("0123456789 ")));
-  if (std::ranges::count(interpreters, name) == 0) return {};
-  std::ifstream arguments("/proc/self/cmdline");
-  std::string word;
-  for (std::getline(arguments, word, '\0'); std::getline(arguments, word, '\0');) {
-    if (!word.starts_with('-')) return std::filesystem::path(word).filename();
-  }
-  return {};
 }
 
 /// The name plays no part in the identity, since hosts may have the executable under other names.
