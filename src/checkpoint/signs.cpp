@@ -6,6 +6,7 @@
 
 #include <array>
 #include <memory>
+#include <set>
 
 #include "checkpoint/files.hpp"
 #include "checkpoint/folder.hpp"
@@ -21,19 +22,31 @@ bool lacks_its_mount(const fs::path& mount_point) {
   return (status.stx_attributes_mask & ~status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
 }
 
+std::set<std::string> mount_points_in(const char* file) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent(file, "re"), ::endmntent);
+  mntent entry{};
+  std::array<char, 4096> line{};
+  std::set<std::string> points;
+  while (table && ::getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr) {
+    if (entry.mnt_dir[0] == '/')
+      points.insert((fs::path(entry.mnt_dir).lexically_normal() / "").string());
+  }
+  return points;
+}
+
 /// A bare mount point is a folder like any other, so only the system's own list can tell.
 void require_mounted(const fs::path& path) {
   std::error_code unknown;
   const fs::path real = fs::weakly_canonical(path, unknown);
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent(_PATH_MNTTAB, "re"), ::endmntent);
-  mntent entry{};
-  std::array<char, 4096> line{};
-  while (table && ::getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr) {
-    const fs::path above = fs::path(entry.mnt_dir).lexically_normal() / "";
-    if (above == "/" || !(real / "").string().starts_with(above.string())) continue;
+  const std::set<std::string> mounted = mount_points_in("/proc/self/mounts");
+  for (const std::string& listed : mount_points_in(_PATH_MNTTAB)) {
+    // The kernel's own names have no links, and a look at some other mount could hang.
+    const fs::path above =
+        mounted.contains(listed) ? fs::path(listed) : fs::weakly_canonical(listed, unknown) / "";
+    if (!above.has_relative_path() || !(real / "").string().starts_with(above.string())) continue;
     if (lacks_its_mount(above)) {
       fail(ErrorCode::try_again, "{} is in {} but is not mounted, so {} may hide a checkpoint",
-           entry.mnt_dir, _PATH_MNTTAB, path.string());
+           listed.substr(0, listed.size() - 1), _PATH_MNTTAB, path.string());
     }
   }
 }
@@ -71,9 +84,17 @@ void require_no_sign_of_a_save(const fs::path& path, const Subject& subject, Err
     const fs::path below = path / name;
     errand.reach(below);
     std::error_code unknown;
-    if (name == "." || name == ".." || is_name_of_an_entry(name) ||
-        !fs::is_directory(fs::symlink_status(below, unknown)))
-      continue;
+    if (name == "." || name == ".." || is_name_of_an_entry(name)) continue;
+    // Only the user's own links say anything of the user's checkpoints.
+    const fs::file_status status =
+        is_this_users(below) ? fs::status(below, unknown) : fs::symlink_status(below, unknown);
+    if (fs::is_regular_file(status) && is_name_of_an_entry(name.substr(0, name.find('.')))) {
+      fail(ErrorCode::bad_checkpoint,
+           "{} looks like a packed checkpoint: unpack it, or move it out of the folder to start "
+           "from the beginning",
+           below.string());
+    }
+    if (!fs::is_directory(status)) continue;
     if (is_a_checkpoint(below, errand)) {
       fail(ErrorCode::bad_checkpoint,
            "{} is a checkpoint under another name: give it back its own, or move it out of the "
