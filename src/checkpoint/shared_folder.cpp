@@ -35,6 +35,15 @@ std::uint32_t run_of(const detail::Core& core) {
   return run == wire::Run{} ? self.life : crc64(std::as_bytes(std::span(run)));
 }
 
+/// The leader's own host sees whatever the leader does, so it counts only if there is no other.
+bool can_vouch_for_the_leader(const Group& group) {
+  const auto is_elsewhere = [&leaders = group.sites().front()](const Site& site) {
+    return site.kernel != leaders.kernel && site.address != leaders.address;
+  };
+  return !group.leads() && (is_elsewhere(group.sites()[group.seat()]) ||
+                            std::ranges::none_of(group.sites(), is_elsewhere));
+}
+
 }  // namespace
 
 SharedFolder::SharedFolder(const Channel& node, Waiter waiter, const CheckpointOptions& options)
@@ -43,7 +52,8 @@ SharedFolder::SharedFolder(const Channel& node, Waiter waiter, const CheckpointO
       path_(lasting_path(options.folder)),
       subject_{options.subject},
       run_(run_of(OwnNode(node).core())),
-      earlier_views_(OwnNode(node).core().earlier.views) {
+      earlier_views_(OwnNode(node).core().earlier.views),
+      has_both_levels_(options.folder_every.count() > 0) {
   if (!subject_.text.empty()) return;
   fail(ErrorCode::invalid_argument,
        "a checkpoint folder needs a `subject` that names this job's input, so that no other job "
@@ -223,7 +233,7 @@ Survey SharedFolder::survey_or_begin(Group& group) {
     });
     found = survey_on_all(group);
     start = group.leaders(found.has_start(start) ? start : 0);
-    if (start == 0 || (found.newest.number == 0 && !do_all_see(group, found, start))) continue;
+    if (start == 0 || (found.newest.number == 0 && !is_shared(group, found, start))) continue;
     start_ = start;
     return found;
   }
@@ -231,14 +241,19 @@ Survey SharedFolder::survey_or_begin(Group& group) {
 }
 
 /// A bare mount point is each host's own, so no work begins until the hosts are seen to share the
-/// folder. False if another run has taken the start away meanwhile.
-bool SharedFolder::do_all_see(Group& group, const Survey& found, Start start) {
+/// folder. With both levels two of them suffice, since saves can do without the folder. False if
+/// another run has taken the start away meanwhile.
+bool SharedFolder::is_shared(Group& group, const Survey& found, Start start) {
+  bool sees_it = found.has_start(start);
   const Error error = group.agree_on([&] {
-    if (found.has_start(start)) return;
+    if (sees_it) return;
     on_disk([](const Folder& folder, Errand&) { folder.make(); });  // As in `claim`.
-    if (!survey().has_start(start)) fail_as_unseen(group);
+    sees_it = survey().has_start(start);
+    if (!sees_it) fail_as_unseen(group);
   });
   if (!error) return true;
+  const unsigned vouches = sees_it && can_vouch_for_the_leader(group) ? 1 : 0;
+  if (has_both_levels_ && group.reduce(std::vector{vouches}, Reduce::max).front() != 0) return true;
   bool is_there = false;
   group.by_leader([&] { is_there = survey().has_start(start); });
   if (group.leaders(is_there ? 1 : 0) != 0) throw_if(error);

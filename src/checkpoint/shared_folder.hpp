@@ -77,7 +77,7 @@ class SharedFolder {
   Survey survey();
   Survey survey_on_all(Group& group);
   Survey survey_or_begin(Group& group);
-  bool do_all_see(Group& group, const Survey& found, Start start);
+  bool is_shared(Group& group, const Survey& found, Start start);
   void require_usable(const Survey& found, const Group& group);
   [[nodiscard]] std::uint32_t writer_in(const Group& group) const;
   [[nodiscard]] bool is_own(const Survey& survey, const Group& group) const;
@@ -120,6 +120,7 @@ class SharedFolder {
   Subject subject_;
   std::uint32_t run_;  ///< Random, and the same in all processes of this run and of its resumes.
   std::uint64_t earlier_views_;
+  bool has_both_levels_;
   std::uint32_t history_ = 0;  ///< Of the leader's present save.
   Lineage lineage_;            ///< Likewise.
   Start start_ = 0;            ///< What this run found or made in place of a checkpoint.
