@@ -25,13 +25,18 @@ void Background::note_restored() {
   written_at_ = Clock::now();
 }
 
-void Background::start(const Group& group, const Plan& plan, KeptParts kept) {
+void Background::start(const Group& group, const Plan& plan, KeptParts kept,
+                       std::function<void()> when_written) {
   await();
   *is_called_off_ = false;
   auto work = [this, group = group.aside(Group::Lane::folder), label = plan.label,
                began = Clock::now(), share = Share{{}, plan.share.parts, plan.share.checked},
-               kept = std::move(kept)]() mutable {
-    const Error error = error_of([&] { write(group, label, std::move(share), kept); });
+               kept = std::move(kept), when_written = std::move(when_written)]() mutable {
+    const Error error = error_of([&] {
+      write(group, label, std::move(share), kept);
+      when_written();
+      folder_.remove_previous(group);
+    });
     kept.clear();
     const bool all_know =
         is_agreed(error.code) || calls_for_next_view(error.code) || error.code == ErrorCode::closed;
@@ -61,7 +66,6 @@ void Background::write(Group& group, const Label& label, Share share, const Kept
     require_sound(places, ErrorCode::try_again, [&] { group.waiter().require_view(); });
   };
   folder_.write(group, label, std::move(share), check_blocks, is_called_off_);
-  folder_.remove_previous(group);
 }
 
 Error Background::await() {

@@ -31,8 +31,10 @@ class Background {
   void note_restored();
 
   // All members call these in the same order.
-  /// `kept` has the parts that the plan gives this member.
-  void start(const Group& group, const Plan& plan, KeptParts kept);
+  /// `kept` has the parts that the plan gives this member. `when_written` runs on the thread, as
+  /// soon as the folder has the checkpoint.
+  void start(const Group& group, const Plan& plan, KeptParts kept,
+             std::function<void()> when_written);
   /// Returns how the last write has ended, once it has. All members get the same, unless the view
   /// has ended.
   Error await();

@@ -45,17 +45,20 @@ Bequest::Outcome Bequest::run(const std::map<Rank, std::uint32_t>& other_keepers
     const auto has_refused = [index](const Candidate& each) {
       return each.state == Candidate::State::willing && each.has[index] == Copies::refused;
     };
-    if (is_on_two_hosts(items_[index]) ||
-        !(has_missed_any_ || std::ranges::any_of(candidates_, has_refused)))
-      continue;
-    if (items_[index].holders.empty() && !do_all_stay(other_keepers)) return Outcome::lost;
-    outcome = Outcome::exposed;
+    Item& item = items_[index];
+    const bool is_refused = std::ranges::any_of(candidates_, has_refused);
+    if (is_on_two_hosts(item) || !(has_missed_any_ || is_refused)) continue;
+    const bool is_last =
+        item.holders.empty() && (item.image.is_inherited() || !may_keep_copies(other_keepers));
+    if (is_last && is_refused) return Outcome::lost;
+    outcome = std::max(outcome, is_last ? Outcome::stranded : Outcome::exposed);
   }
   return outcome;
 }
 
-/// A silent one may well have its copies, and one fault must not fail the job. False for none.
-bool Bequest::do_all_stay(const std::map<Rank, std::uint32_t>& processes) const {
+/// Whether all of them stay, and one is silent. That may well have its copies, and one fault must
+/// not fail the job.
+bool Bequest::may_keep_copies(const std::map<Rank, std::uint32_t>& processes) const {
   const std::vector<Heir::Mark> marks = heir_.leavers();
   const auto stays = [&](const Candidate& each) {
     const auto process = processes.find(each.member.rank);
@@ -63,7 +66,11 @@ bool Bequest::do_all_stay(const std::map<Rank, std::uint32_t>& processes) const 
            marks[each.member.rank] <= each.member.generation && process_of(each) != nullptr &&
            (each.state != Candidate::State::out || each.is_only_silent);
   };
-  return !processes.empty() && std::ranges::count_if(candidates_, stays) == std::ssize(processes);
+  const auto is_silent = [&](const Candidate& each) {
+    return stays(each) && each.state != Candidate::State::willing;
+  };
+  return std::ranges::count_if(candidates_, stays) == std::ssize(processes) &&
+         std::ranges::any_of(candidates_, is_silent);
 }
 
 /// False if it has already.

@@ -18,7 +18,9 @@ class Bequest {
   enum class Outcome : std::uint8_t {
     safe,     ///< Or as safe as those that stay can make it, which may be nobody.
     exposed,  ///< An image lacks a holder, since a process had no room or was out of reach.
-    lost,     ///< And one has none at all, for all that is known.
+    /// And one has none at all, for all that is known. But no process has said that it stays.
+    stranded,
+    lost,  ///< The same, though one has.
   };
 
   /// `sites` has those of the ranks as they were last seen.
@@ -55,7 +57,7 @@ class Bequest {
   };
 
   void give_away();
-  [[nodiscard]] bool do_all_stay(const std::map<Rank, std::uint32_t>& processes) const;
+  [[nodiscard]] bool may_keep_copies(const std::map<Rank, std::uint32_t>& processes) const;
   bool give_up_on_racks();
   void ask_who_leaves();
   void find_candidates();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -28,6 +29,8 @@ class Parcel {
   explicit Parcel(Pinned packed) : packed_(std::move(packed)) {}
 
   [[nodiscard]] std::uint64_t size() const { return kept_ ? kept_->packed_size() : packed_.size(); }
+  /// A process that has left gave it to this one, and no restore has paired its keepers since.
+  [[nodiscard]] bool is_inherited() const { return !kept_; }
   void append_to(std::string& text, std::uint64_t offset, std::size_t size) const;
 
  private:
@@ -78,6 +81,10 @@ class Copies {
   [[nodiscard]] Images images() const;
   [[nodiscard]] Images images_of(const Label& label) const;
 
+  /// The folder has the step of the checkpoint with this nonce, so its copies are never the last.
+  void note_in_folder(std::uint64_t nonce) { nonce_in_folder_ = nonce; }
+  [[nodiscard]] bool is_in_folder(std::uint64_t nonce) const { return nonce == nonce_in_folder_; }
+
  private:
   struct Unfinished {
     std::shared_ptr<void> memory;
@@ -88,6 +95,7 @@ class Copies {
   /// With null, it drops the part.
   void replace(const ImageName& name, std::shared_ptr<const KeptPart> kept);
 
+  std::atomic<std::uint64_t> nonce_in_folder_ = 0;
   mutable std::mutex mutex_;
   Images images_;
   std::map<ImageName, Unfinished> unfinished_;

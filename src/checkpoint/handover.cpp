@@ -75,11 +75,6 @@ void Handover::note_keepers(const Pairs& pairs) {
   }
 }
 
-void Handover::note_in_folder(const Label& label) {
-  const std::scoped_lock lock(mutex_);
-  nonce_in_folder_ = label.nonce;
-}
-
 void Handover::finish() {
   const std::scoped_lock lock(mutex_);
   members_.clear();
@@ -95,15 +90,19 @@ void Handover::leave() try {
   if (core.views.has_left_as_planned()) return;
   const Images images = copies_->images();
   const auto is_in_folder = [this](const auto& each) {
-    return each.first.nonce == nonce_in_folder_;
+    return copies_->is_in_folder(each.first.nonce);
   };
-  if (hand_over(images) != Bequest::Outcome::lost || std::ranges::all_of(images, is_in_folder))
+  const Bequest::Outcome outcome = hand_over(images);
+  if (outcome < Bequest::Outcome::stranded || std::ranges::all_of(images, is_in_folder)) return;
+  const std::string text =
+      "this rank has left before `finish` with the last copies of the checkpoint, since ";
+  // The silent may be ending too, and then all work is done. One that goes on fails in `restore`.
+  if (outcome == Bequest::Outcome::stranded) {
+    core.error_of_leaving = {ErrorCode::bad_checkpoint, text + "any that stay are out of reach"};
     return;
-  core.loop.unheard_failures()->add(protocol::UnheardFailures::next_drain, 0, [] {
-    return protocol::make_cause(
-        ErrorCode::bad_checkpoint,
-        "this rank has left before `finish` with the last copies of the "
-        "checkpoint, since those that stay have no room or are out of reach");
+  }
+  core.loop.unheard_failures()->add(protocol::UnheardFailures::next_drain, 0, [&] {
+    return protocol::make_cause(ErrorCode::bad_checkpoint, text + "those that stay have no room");
   });
 } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
   // Out of memory, this process goes as if it had crashed.

@@ -28,14 +28,13 @@ class Handover : public std::enable_shared_from_this<Handover> {
   void enter(const Group& group);
   /// As a save or a restore has left them.
   void note_keepers(const Pairs& pairs);
-  /// Its copies are never the last.
-  void note_in_folder(const Label& label);
   /// The work is finished, so nothing is left to hand over.
   void finish();
 
   // These block until the images have been handed over, and need no worker. Any thread but the
   // control thread may call them, any number of times.
-  /// If a last copy goes with this process, that is a failure of the node's `close`.
+  /// If a last copy goes with this process, that is a failure of the node's `close`. Nobody has to
+  /// hear of it unless a process is known to stay.
   void leave();
   /// Comes before the members count on this one's images of that checkpoint. False if they may not.
   bool pass_on_if_leaving(const Label& label);
@@ -55,7 +54,6 @@ class Handover : public std::enable_shared_from_this<Handover> {
   Rank partner_;                                 ///< It has most of the images already.
   std::vector<Site> sites_;                      ///< By rank, as far as they are known.
   std::map<Rank, std::uint32_t> other_keepers_;  ///< Of its images, with their generations.
-  std::uint64_t nonce_in_folder_ = 0;
   std::map<Rank, std::uint32_t> members_;  ///< Their generations, in the last view that it entered.
   bool is_leaving_ = false;
 };

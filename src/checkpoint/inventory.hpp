@@ -20,7 +20,8 @@ inline constexpr std::string_view found_note = "LFCKPT4 found ";
 bool tells_of_a_fresh_start(std::string_view note);
 /// Empty if the note is of any other commit.
 std::optional<Label> label_in(std::string_view note);
-/// The same. Otherwise it has the parts of that checkpoint which are among the `copies`.
+/// The same. Otherwise it has the parts of that checkpoint which are among the `copies`. If the
+/// folder has that step, no part is needed.
 std::optional<wire::KeptCopies> list_for_the_keeper(const Copies& copies, std::string_view note);
 
 /// What a process tells `landfall retire` about its copies. docs/internals/checkpoints.md has the

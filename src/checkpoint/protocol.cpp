@@ -423,7 +423,7 @@ Protocol::Outlook Protocol::save_in_memory(Save& save) {
   if (!insists && !outlook.may_job_end) {
     owes_a_write_ = !status.is_early && outlook.is_change_due;
     if (!status.is_busy && !status.is_early && !outlook.is_change_due)
-      background_->start(*group_, plan, std::move(kept));
+      start_a_write(plan, std::move(kept));
     return outlook;
   }
   owes_a_write_ = false;
@@ -436,6 +436,12 @@ Protocol::Outlook Protocol::save_in_memory(Save& save) {
   log_standing();
   outlook.has_skipped_the_folder = false;
   return outlook;
+}
+
+/// The plan is for the last checkpoint, though maybe under another nonce.
+void Protocol::start_a_write(const Plan& plan, KeptParts kept) {
+  background_->start(*group_, plan, std::move(kept),
+                     [copies = copies_, nonce = last_.nonce] { copies->note_in_folder(nonce); });
 }
 
 /// Otherwise a job whose every save answers a notice would never write its folder.
@@ -457,14 +463,14 @@ void Protocol::make_up_for_a_write() {
     if (writer != group_->seat()) kept.erase(part);
     if (group_->hosts().partner_of(writer) == group_->seat()) plan.share.checked.push_back(part);
   }
-  background_->start(*group_, plan, std::move(kept));
+  start_a_write(plan, std::move(kept));
 }
 
 /// Gives nothing if the job has become sure to go on first. The write then goes on by itself.
 std::optional<Error> Protocol::write_and_wait(const Plan& plan, KeptParts kept, bool insists) {
   background_->call_off();
   if (!await_background(insists)) return std::nullopt;
-  background_->start(*group_, plan, std::move(kept));
+  start_a_write(plan, std::move(kept));
   if (!await_background(insists)) return std::nullopt;
   return background_->await();
 }
@@ -483,7 +489,6 @@ bool Protocol::await_background(bool insists) {
 
 /// The program is about to hear that its save is in the folder, so no resume may take an older one.
 void Protocol::log_standing() {
-  handover_->note_in_folder(last_);
   logged_sequence_ = last_commit_.number + 1;
   throw_if(
       commit({logged_sequence_, note_of(two_levels_note, TwoLevels{last_, folder_->standing()})}));

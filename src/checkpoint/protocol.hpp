@@ -87,6 +87,7 @@ class Protocol {
   std::optional<Error> write_and_wait(const Plan& plan, KeptParts kept, bool insists);
   bool await_background(bool insists);
   void log_standing();
+  void start_a_write(const Plan& plan, KeptParts kept);
   void make_up_for_a_write();
   void keep_on_two_hosts(const Label& label, const Captured& captured,
                          std::span<const Rank> leaving);

@@ -18,7 +18,9 @@ void LastCopies::take(const wire::Member& sender, wire::ViewReport& report, Cloc
   holder = {sender.life, now, std::exchange(report.copies, {}).value_or(wire::KeptCopies{})};
   if (report.is_over) ended_view_ = std::max(ended_view_, report.view);
   if (!is_of_the_last(holder.copies)) return;
-  known_ = {holder.copies.view, holder.copies.number, holder.copies.all_parts};
+  // Not every rank may have heard that the folder has them.
+  if (!is_of_the_last(known_) || holder.copies.all_parts == 0)
+    known_ = {holder.copies.view, holder.copies.number, holder.copies.all_parts};
   longest_timeout_ = std::max<Clock::duration>(longest_timeout_,
                                                std::chrono::milliseconds(report.peer_timeout_ms));
 }

@@ -91,6 +91,9 @@ class Core : public std::enable_shared_from_this<Core> {
   ViewAgent views;
   net::ControlLoop loop;
   std::weak_ptr<void> handover;  ///< Of the copies of checkpoints.
+  /// A failure that `close` returns, but that nobody has to hear. Only `before_leaving` work sets
+  /// it.
+  Error error_of_leaving;
 
  private:
   /// Sets the `failure` of a send that is too large for its channel.

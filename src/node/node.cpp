@@ -117,7 +117,11 @@ Closed Node::close() const {
   const protocol::AllocationScope scope(true);  // The failures would be lost with an exception.
   const auto& unheard = core->loop.unheard_failures();
   const protocol::UnheardFailures::Tally failures = unheard->take();
-  if (failures.count == 0) return Closed();
+  if (failures.count == 0) {
+    Closed closed;
+    if (!core->loop.is_own_thread() && core->error_of_leaving) closed = core->error_of_leaving;
+    return closed;
+  }
   Error error{failures.first->code, failures.first->text};
   if (failures.count > 1)
     error.message +=

@@ -68,7 +68,7 @@ struct Acknowledgement {
 struct KeptCopies {
   std::uint64_t view = 0;  ///< Of the commit, as is `number`.
   std::uint64_t number = 0;
-  std::uint64_t all_parts = 0;  ///< How many the checkpoint has.
+  std::uint64_t all_parts = 0;  ///< How many the checkpoint has, or 0 if a folder has them too.
   std::vector<std::uint32_t> parts{};
 
   bool operator==(const KeptCopies&) const = default;

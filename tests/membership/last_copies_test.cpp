@@ -42,6 +42,13 @@ TEST_F(LateRanks, WithTheLastCopiesGetAnOutagesTimeMore) {
   EXPECT_THAT(retired_by(keeper), ElementsAre(1, 4));
 }
 
+TEST_F(LateRanks, GetOnlyAHiccupsTimeIfOneRankKnowsThatTheFolderHasTheirStep) {
+  Desk& keeper = start_saving_job();
+  members[2].copies = {.view = 1, .number = 1};
+  run(keeper, lose({1, 4}), 9s);
+  EXPECT_THAT(retired_by(keeper), ElementsAre(1, 4));
+}
+
 TEST_F(LateRanks, WithTheLastCopiesAreSparedIfTheyReachOnlyTheKeeper) {
   Desk& keeper = start_saving_job();
   members[1].unreachable = members[4].unreachable = lose({1, 4});

@@ -40,7 +40,10 @@ void stay(const Node& node) {
   in_views(node, [&](const View& view) { work(view, checkpoints); });
   say("closes");
   const auto began = Clock::now();
-  node.close();
+  {
+    const Closed closed = node.close();
+    if (number("checks") != 0 && closed) say("close failed: " + std::string(closed.message));
+  }
   say("has closed in " + to_string((Clock::now() - began) / 1ms) + " ms");
 }
 
