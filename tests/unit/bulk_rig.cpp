@@ -36,6 +36,7 @@ class BulkRig::End final : public Socket {
     note_call();
     if (host_.write_error != 0) return {.error = host_.write_error};
     if (out_.is_reset) in_.is_reset = true;  // What answers bytes for a socket that has gone.
+    if (out_.unsent.empty()) out_.written_at = rig_.now;
     Moved moved;
     for (const iovec& part : from) {
       const auto* const bytes = static_cast<const std::byte*>(part.iov_base);
@@ -169,6 +170,7 @@ void BulkRig::reset_connections() {
 void BulkRig::carry(Pipe& pipe) {
   if (pipe.unsent.empty() || pipe.is_reset) return;
   if (pipe.carries_chunks ? drops_chunks : drops_grants) return;
+  if (pipe.carries_chunks && now < pipe.written_at + chunk_delay) return;
   for (auto left = bytes_per_second / (1s / step_time); left > 0 && !pipe.unsent.empty(); --left) {
     const bool flips = pipe.carries_chunks && bytes_between_flips != 0 &&
                        ++chunk_bytes_carried_ % bytes_between_flips == 0;

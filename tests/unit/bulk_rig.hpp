@@ -38,6 +38,7 @@ class BulkRig {
     std::deque<std::byte> unsent{};
     std::deque<std::byte> arrived{};
     std::uint64_t acknowledged_bytes = 0;
+    Duration written_at{};  ///< The oldest of `unsent`.
     bool carries_chunks = false;
     bool is_reset = false;
   };
@@ -99,6 +100,8 @@ class BulkRig {
   Duration now{};
   std::uint64_t bytes_per_second = 100'000'000;  ///< Of each pipe.
   Dials dials = Dials::succeed;
+  /// How long a chunk waits on an idle connection, as when TCP has to repeat its first packet.
+  Duration chunk_delay{};
   bool drops_chunks = false;
   bool drops_grants = false;
   bool drops_resets = false;

@@ -166,6 +166,20 @@ TEST(BulkWaiting, ForAMessageThatIsNotExposedHoldsUpNoOther) {
   EXPECT_TRUE(delivers(rig, withheld));
 }
 
+TEST(BulkWaiting, ForABusySendersWindowDoesNotUseUpAnAttempt) {
+  constexpr Rank receivers = 40;
+  BulkRig rig(1 + receivers);
+  rig.bytes_per_second = 200'000;
+  rig.chunk_delay = 280ms;
+  for (Rank rank = 1; rank <= receivers; ++rank) rig.start(sender, rank, tile_bytes);
+  rig.run_for(1s);
+  rig.drops_chunks = true;
+  rig.run_for(2s);
+  rig.drops_chunks = false;
+  rig.run_for(8s);
+  EXPECT_EQ(rig.verdicts.size(), 0U);
+}
+
 constexpr std::size_t slow_tile_bytes = 60'000;
 
 TEST(BulkRepair, GetsThroughAResetEachSecondAt2500BytesASecond) {

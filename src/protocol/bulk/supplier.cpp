@@ -13,6 +13,9 @@ using Payload = Chunk::Payload;
 
 /// A grant is answered after this long whatever the window says, so that a bad path shows in time.
 constexpr unsigned max_ticks_waited = 3;
+/// After a fault, the receiver gives a new stream only five ticks. On a full link TCP needs over
+/// two of those to repeat a packet, and a longer wait here would make every such attempt fail.
+constexpr unsigned max_ticks_for_a_first_chunk = 1;
 
 constexpr std::array<std::byte, filler_bytes> zeros{};
 
@@ -404,9 +407,12 @@ void Supplier::examine(SupplyStream& stream) {
     stream.blocked = false;
     requeue_and_wake(stream, control_loop);
   }
+  const bool is_untried = stream.chunks_done == 0 && stream.admitted == 0;
   if (++stream.quiet_ticks > 2 * config_.retire_after() / config_.pace()) {
     close(stream);  // The receiver gave this one up long ago, and its close did not get through.
-  } else if (stream.waiting.is_linked() && ++stream.ticks_waited >= max_ticks_waited) {
+  } else if (stream.waiting.is_linked() &&
+             ++stream.ticks_waited >=
+                 (is_untried ? max_ticks_for_a_first_chunk : max_ticks_waited)) {
     admit_chunk(stream, host_.clock(), control_loop);
   }
 }
