@@ -15,6 +15,7 @@
 #include "protocol/session/sequencer.hpp"
 #include "protocol/session/stream_stall.hpp"
 #include "protocol/session/tail_probe.hpp"
+#include "protocol/session/traffic_share.hpp"
 
 namespace landfall::protocol {
 
@@ -39,12 +40,13 @@ struct Link : Connection {
   bool synced = false;  ///< The peer has said where its stream stands.
   bool ack_owed = false;
   bool ping_owed = false;
-  bool awaits_pong = false;    ///< Any frame about the connection will do.
-  bool got_bytes = false;      ///< Since the last tick.
-  bool is_trickling = false;   ///< A frame is under way, and takes seconds to cross.
-  bool is_stalled = false;     ///< It is worth trying a second connection.
-  bool has_confirmed = false;  ///< Some message, which may be ahead of its acknowledgement.
-  bool has_announced = false;  ///< Some message, since a trouble in which one was lost.
+  bool awaits_pong = false;      ///< Any frame about the connection will do.
+  bool got_bytes = false;        ///< Since the last tick.
+  bool is_trickling = false;     ///< A frame is under way, and takes seconds to cross.
+  bool is_stalled = false;       ///< It is worth trying a second connection.
+  bool has_confirmed = false;    ///< Some message, which may be ahead of its acknowledgement.
+  bool has_announced = false;    ///< Some message, since a trouble in which one was lost.
+  bool is_small_to_peer = true;  ///< What the peer has said of its own `share`.
   bool write_failed = false;
   bool awaits_node = false;  ///< A shard has read something that only the node can deal with.
   bool retiring = false;
@@ -60,6 +62,7 @@ struct Link : Connection {
   Time flowing_since = never;     ///< One frame has been coming since, with no stall.
   Time heard_at{};
   std::uint64_t acknowledged_bytes = 0;  ///< By TCP, at the last tick that looked.
+  std::uint64_t completed_bytes = 0;     ///< Of the peer's messages both ways, at that tick.
   std::int32_t held_up_ms = 0;           ///< For the next frame about the connection.
   Duration first_round_trip{};           ///< In its handshake, with both ends' waits for a core.
   Duration path_round_trip{};            ///< The same as TCP measured it, without them.
@@ -77,6 +80,7 @@ struct Link : Connection {
   TailProbe tail_probe;
   Pacer pacer;
   OverflowTrial overflow_trial;
+  TrafficShare share;
 
   ListHook linked;
   ListHook active;

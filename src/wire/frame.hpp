@@ -49,6 +49,10 @@ inline constexpr std::size_t max_head_bytes = 16 * max_eager_bytes;
 inline constexpr std::size_t max_chunk_bytes = 512 << 10;
 inline constexpr std::size_t max_reason_bytes = 256;
 
+// The bits of `extra`, in a frame about a control connection.
+inline constexpr std::uint32_t may_push_heads = 1;
+inline constexpr std::uint32_t one_of_many = 2;  ///< It has little of the writer's traffic.
+
 /// The one header that every frame has.
 struct Frame {
   FrameType type{};

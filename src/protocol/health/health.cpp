@@ -173,6 +173,7 @@ void Health::note_sign(const Sign& sign) {
   if (sign.kind != Sign::Kind::drain) note_word_from(sign.rank, sign.life);
   if (!roster_.is_current(sign.rank, sign.life)) return;
   router_.note_traffic(sign.rank);
+  if (sign.kind == Sign::Kind::stream) router_.pathfinder().note_stream(sign.rank);
   if (sign.kind != Sign::Kind::round_trip) {
     // A stopped process's kernel still sends what was queued.
     if (!handshakes_.is_ignored_by(sign.rank))

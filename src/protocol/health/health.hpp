@@ -33,6 +33,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
       round_trip,  ///< The process has answered a question that was asked after `at`.
       progress,    ///< Bytes were moving at `at`, which its kernel alone could have done.
       drain,       ///< The same, and it was this node's bytes, through a queue past the limit.
+      stream,      ///< The same as `progress`, and messages worth several full packets completed.
     };
 
     Kind kind;

@@ -18,6 +18,10 @@ constexpr std::size_t relays_in_a_row = 7;
 constexpr int ticks_of_trouble = 25;
 /// For so long a search takes only a relay that has room to spare.
 constexpr int ticks_of_choosing = 8;
+/// For so long a search keeps trying a direct route that carries a stream.
+constexpr int ticks_for_a_full_link = 25;
+/// On a full link, TCP's timeouts may stop a stream for so long.
+constexpr int ticks_of_a_gap = 20;
 /// A link that dies again within this time has not really healed.
 constexpr Duration probation = 1min;
 
@@ -75,6 +79,11 @@ void Pathfinder::note_peers_search(Rank peer, std::optional<Rank> relay, bool is
 
 void Pathfinder::note_traffic(Rank peer) {
   if (const auto found = paths_.find(peer); found != paths_.end()) found->second.has_traffic = true;
+}
+
+void Pathfinder::note_stream(Rank peer) {
+  if (const auto found = paths_.find(peer); found != paths_.end())
+    found->second.streamed_at = clock_.awake();
 }
 
 void Pathfinder::note_passed(const Trial& trial, Duration travel, Duration delay) {
@@ -158,6 +167,13 @@ void Pathfinder::take_step(Rank peer, Path& path) {
   Search& search = *path.search;
   if (search.grace > Duration::zero() && driver_.is_in_line_at(peer))
     return schedule(path, std::exchange(search.grace, {}));
+  // A link that still carries a stream is more likely full than dead. It then loses packets of all
+  // routes alike, and one of the many other trials wins the race by luck.
+  if (search.found && clock_.awake() - path.streamed_at < ticks_of_a_gap * config_.pace() &&
+      clock_.awake() - search.began < ticks_for_a_full_link * config_.pace()) {
+    start_trial(peer, path, {});
+    return schedule(path, ticks_in_a_round * config_.pace());
+  }
   if (search.found) return settle(peer, path, *search.found);
   if (clock_.awake() - search.troubled_at > ticks_of_trouble * config_.pace())
     return settle(peer, path, path.route);

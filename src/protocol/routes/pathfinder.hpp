@@ -67,6 +67,8 @@ class Pathfinder {
   /// The peer's traffic has moved to `relay`, or to a chain if that is beyond the last rank.
   void follow(Rank peer, std::uint64_t relay, bool is_padded);
   void note_traffic(Rank peer);
+  /// The route in use has just carried many bytes of the peer's session.
+  void note_stream(Rank peer);
   /// The path's length explains the `travel` of its time, and the rest is `delay`. Only that is
   /// waited for again, since on a long path the handshakes leave a session no time to spare.
   void note_passed(const Trial& trial, Duration travel, Duration delay);
@@ -113,8 +115,9 @@ class Pathfinder {
     Time moved_at = long_ago;     ///< To the route in use.
     Duration travel{};            ///< Of the last trial that passed.
     Time returned_at = long_ago;  ///< To the direct route.
-    Duration trial_delay{};       ///< Of the last that passed on the route in use.
-    unsigned relapses = 0;  ///< How often the direct route has failed again soon after a return.
+    Time streamed_at = long_ago;
+    Duration trial_delay{};  ///< Of the last that passed on the route in use.
+    unsigned relapses = 0;   ///< How often the direct route has failed again soon after a return.
     bool is_padded = false;
     bool has_traffic = false;  ///< Since the last direct trial.
   };

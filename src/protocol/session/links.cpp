@@ -304,6 +304,7 @@ void Links::flush(Peer& peer) {
     }
     write_link_frames(peer, writer);
     context_.shards.note_load(peer.rank(), peer.stream.sent - sent_before, writer.bytes().size());
+    link.share.add(writer.bytes().size(), turn_->all_bytes);
     if (hold) {
       link.hold(link.seal(writer.bytes()));
     } else {
@@ -387,7 +388,8 @@ wire::Frame Links::link_frame(Peer& peer, FrameType type) const {
           .id = peer.link->unfinished_bytes(),
           .size = peer.stream.reported,
           .priority = std::exchange(peer.link->held_up_ms, 0),
-          .extra = peer.in.invitation.may_push};
+          .extra = (peer.in.invitation.may_push ? wire::may_push_heads : 0U) |
+                   (peer.link->share.is_small() ? wire::one_of_many : 0U)};
 }
 
 void Links::after_write(Peer& peer) {

@@ -111,6 +111,7 @@ class Links {
     Peer* in_service = nullptr;  ///< Frames to or from it may be in the buffers.
     List<Link, &Link::holding_confirms> holding_confirms;
     std::size_t bytes_read = 0;
+    std::uint64_t all_bytes = 0;  ///< Read or written, in all turns.
     bool expects_a_group = false;
     bool is_group = false;
     bool more_to_read = false;

@@ -12,6 +12,8 @@ namespace {
 
 /// Even the smallest frames then fill an Ethernet packet.
 constexpr std::uint64_t frames_in_a_large_packet = 32;
+/// In one tick.
+constexpr std::uint64_t bytes_of_a_stream = 32 << 10;
 
 /// Starts the timer if `holds`, and otherwise stops it. Returns how long it has run.
 Duration time_held(Time& since, bool holds, Time now) {
@@ -102,9 +104,13 @@ void Links::acknowledge_in_time(Peer& peer) {
 /// A peer that acknowledges frames is alive, however slowly the heartbeats travel.
 void Links::report_signs_of_life(Peer& peer) {
   Link& link = *peer.link;
+  const std::uint64_t completed = peer.counters().bytes_sent + peer.counters().bytes_received;
+  const std::uint64_t before = std::exchange(link.completed_bytes, completed);
   if (std::exchange(link.got_bytes, false)) {
     link.heard_at = context_.now();
-    signs_.note(peer, Health::Sign::Kind::progress, context_.wall_time());
+    const bool is_stream = before > 0 && completed - before >= bytes_of_a_stream;
+    signs_.note(peer, is_stream ? Health::Sign::Kind::stream : Health::Sign::Kind::progress,
+                context_.wall_time());
   } else if (flows_unanswered(peer, context_.now(), context_.config)) {
     signs_.note(peer, Health::Sign::Kind::drain, context_.wall_time());
   }

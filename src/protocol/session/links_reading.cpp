@@ -42,11 +42,12 @@ Pacer::Path path_to(const Peer& peer) {
 void set_pace(Peer& peer, Time now) {
   Pacer& pacer = peer.link->pacer;
   peer.out.pace = pacer.handle_answer(peer.out.usual_limit(), path_to(peer), now);
+  const bool could_gain = !peer.link->share.is_small() && !peer.link->is_small_to_peer;
   peer.out.overflows =
       peer.link->overflow_trial.review({.at = now,
                                         .confirmed_bytes = peer.counters().bytes_sent,
                                         .is_full = pacer.is_filling(),
-                                        .stays_full = pacer.stays_full(now),
+                                        .stays_full = pacer.stays_full(now) && could_gain,
                                         .overflows = peer.out.overflows});
 }
 
@@ -100,6 +101,7 @@ bool Links::read_once(Peer& peer) {
   }
   if (moved.error != 0 || moved.bytes == 0) return false;
   turn_->bytes_read += moved.bytes;
+  peer.link->share.add(moved.bytes, turn_->all_bytes);
   peer.link->got_bytes = true;
 
   // Whatever was posted before these bytes came is put in place for them, or counted as ahead.
@@ -266,7 +268,8 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   note_arrivals(peer, frame.size, frame.id);
   if (frame.priority != 0) take_hold_up(peer, frame.priority);
   peer.out.allowance.set_share(frame.channel, static_cast<std::uint32_t>(frame.tag));
-  peer.out.push.is_invited = frame.extra != 0;
+  peer.out.push.is_invited = (frame.extra & wire::may_push_heads) != 0;
+  link.is_small_to_peer = (frame.extra & wire::one_of_many) != 0;
   peer.out.bundling = std::min(static_cast<Bundling>(frame.patient),
                                link.is_short ? Bundling::wanted : Bundling::for_overflow);
   if (frame.size > stream.acknowledged) {

@@ -25,8 +25,8 @@ std::vector<Transfer> burst(Script& script, Tag count, std::uint64_t bytes) {
   return transfers;
 }
 
-bool has_bundled(Script& script) {
-  return script.process(1).process().engine().outbox().bundler().last_number() > 0;
+bool has_bundled(Script& script, Rank rank = 1) {
+  return script.process(rank).process().engine().outbox().bundler().last_number() > 0;
 }
 
 /// The narrowest window would need 47 of its moments.
@@ -73,6 +73,28 @@ TEST(Bursts, ThatKeepAFlowFullOverflowIntoBundlesWhichAnUrgentRecordPasses) {
   script.run_for(1s);
   EXPECT_THAT(transfers, Each(Arrived()));
 }
+
+/// Whether any of 12 ranks, or their hub, makes a bundle while all keep their flows full.
+bool overflows_around_a_hub(bool is_inwards) {
+  constexpr Rank size = 13;
+  Script script({.size = size, .physics = {.bytes_per_second = 20'000'000}});
+  const auto for_each_message = [&](const auto& post) {
+    for (Tag tag = 0; tag < 200; ++tag) {
+      for (Rank rank = 1; rank < size; ++rank) is_inwards ? post(rank, 0, tag) : post(0, rank, tag);
+    }
+  };
+  std::vector<const Record*> receives;
+  for_each_message([&](Rank from, Rank to, Tag tag) {
+    receives.push_back(&script.receive(to, from, 16 << 10, tag));
+  });
+  script.run_for(10ms);
+  for_each_message([&](Rank from, Rank to, Tag tag) { script.send(from, to, 16 << 10, tag); });
+  script.run_until([&] { return std::ranges::all_of(receives, &Record::succeeded); });
+  return std::ranges::any_of(ranks(0, size), [&](Rank rank) { return has_bundled(script, rank); });
+}
+
+TEST(Bursts, OfManySendersDoNotOverflow) { EXPECT_FALSE(overflows_around_a_hub(true)); }
+TEST(Bursts, ToManyReceiversDoNotOverflow) { EXPECT_FALSE(overflows_around_a_hub(false)); }
 
 TEST(Bursts, OfLongRecordsThatComeEarlyStayWithTheirSender) {
   Script script({});

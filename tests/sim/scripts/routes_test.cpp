@@ -86,6 +86,37 @@ TEST(Routes, ALinkThatDiesUnderATileCostsUnderThreeSeconds) {
   });
 }
 
+/// Rank 0 streams records to rank 1 for that long, over the connection that they have.
+void stream_for(Duration duration, Script& script) {
+  for (const Time end = script.now() + duration; script.now() < end; script.run_for(20ms))
+    script.transfer(0, 1, 16 << 10, 9);
+}
+
+/// A full port loses calls at random, so those of a relay may be the lucky ones.
+TEST(Routes, ALinkThatCarriesAStreamIsNotCalledDeadForAFewLostCalls) {
+  LinkLog log;
+  Script script({.size = 3, .config = log.config()});
+  stream_for(500ms, script);
+  script.harm_all_calls(0, 1, {Harm::Kind::drop_syn}, 2s);
+  const Transfer tile = script.transfer(0, 1, tile_bytes);
+  stream_for(5s, script);
+  EXPECT_THAT(tile, Arrived());
+  EXPECT_THAT(log.warnings, testing::IsEmpty());
+}
+
+TEST(Routes, ALinkThatCarriesAStreamButNoCallsIsLeftInTime) {
+  for (const Duration round_trip : {0ms, 40ms, 100ms, 200ms, 400ms}) {
+    SCOPED_TRACE(seconds(round_trip));
+    Script script({.size = 3, .physics = {.latency = round_trip / 2 + 20us}, .warm_up = 6s});
+    for (const Rank rank : ranks(0, 3)) script.scale_deadlines(rank, 6s + 30 * round_trip);
+    stream_for(500ms + 5 * round_trip, script);
+    script.harm_all_calls(0, 1, {Harm::Kind::drop_syn}, for_good);
+    const Transfer tile = script.transfer(0, 1, tile_bytes);
+    stream_for(4500ms + 30 * round_trip, script);
+    EXPECT_THAT(tile, Arrived());
+  }
+}
+
 TEST(Routes, EachEndWarnsOnceAndTrafficReturnsWhenTheLinkHeals) {
   LinkLog log;
   Script script({.size = 3, .config = log.config()});
