@@ -31,6 +31,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Grants, and letting TCP keep the queue short](grants-and-the-wire-limit.md)
 - [Pushing a block's head](pushing-heads.md)
 - [Pushing a block whole or not at all](whole-heads.md)
+- [A hub whose link is full](a-hub-whose-link-is-full.md)
 - [Spreading the window](spreading-the-window.md)
 - [The window across machines](window-across-machines.md)
 - [Who sends the chunks](who-sends-the-chunks.md)
