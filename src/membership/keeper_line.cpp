@@ -143,8 +143,10 @@ bootstrap::Endpoints KeeperLine::resolve() {
   std::string problem;
   for (const HostSlot& place : places) {
     bootstrap::Listing listing;
-    while ((listing = resolver_.look_up(place.host)).is_pending && Clock::now() < deadline &&
-           !is_unwanted_())
+    // An agent's file names one keeper twice, so its name can wait until the next call.
+    const bool is_needed = file_.empty() || endpoints.empty();
+    while ((listing = resolver_.look_up(place.host)).is_pending && is_needed &&
+           Clock::now() < deadline && !is_unwanted_())
       std::this_thread::sleep_for(2ms);
     for (const wire::Endpoint& at : listing.endpoints)
       endpoints.push_back({at.address, place.port});

@@ -117,8 +117,10 @@ int serve_as_supervisor() {
   settings.secret =
       bootstrap::with_name(bootstrap::secret_from_text(setup.secret), setup.id_of_ranks(), "");
   const auto log = start_keeper({.job_id = setup.id_of_ranks()}, settings, storage);
-  const std::string keeper =
-      address_of(office.address.empty() ? office.host : office.address, log->port());
+  // The address needs no name server, but behind a translation only the name leads here.
+  std::string keeper = address_of(office.host, log->port());
+  if (!office.address.empty() && office.address != office.host)
+    keeper = address_of(office.address, log->port()) + ',' + keeper;
   folder->name_job(keeper, setup.id_of_ranks());
   ranks.name_keeper(keeper);
   return ranks.conclude(supervise(ranks, {.start = [&](Rank rank) { ranks.restart(rank); },

@@ -102,17 +102,18 @@ void Succession::note_served() {
   election_.note_served();
   served_at_ = now_;
   served_in_term_ = term();
-  has_failed_ = false;
+  failures_ = 0;
 }
 
-/// An agent whose supervisor has failed wins only if no other can.
+/// An agent whose supervisor has failed wins only if no other can, or by chance after an outage. So
+/// it tries once more.
 void Succession::take_office() try {
-  const bool have_all_failed = has_failed_ || term() > served_in_term_ + most_useless_terms;
+  const bool have_all_failed = failures_ > 1 || term() > served_in_term_ + most_useless_terms;
   if (have_all_failed && now_ + time_to_agree > served_at_ + std::chrono::seconds(setup_.patience))
     return make(election_.end_the_job());
   start_supervisor(term());
 } catch (const std::exception&) {
-  has_failed_ = true;
+  ++failures_;
   election_.note_own_end(now_);
 }
 
@@ -175,7 +176,7 @@ void Succession::look_after_supervisor() {
   if (exit_ && term() == supervisors_term_) {
     note_gone();
     election_.note_own_end(now_);
-    has_failed_ |= exit_->code != no_connection;  // With that it steps down.
+    if (exit_->code != no_connection) ++failures_;  // With that it steps down.
   }
   if (exit_ || term() > supervisors_term_) supervisor_.reset();
 }

@@ -83,7 +83,7 @@ class Succession {
   // When a supervisor has last been of use.
   Clock::time_point served_at_ = now_;
   std::uint64_t served_in_term_ = 0;
-  bool has_failed_ = false;  ///< One of this agent's has, since then.
+  unsigned failures_ = 0;  ///< Of this agent's supervisors, since then.
 };
 
 }  // namespace landfall::launch
