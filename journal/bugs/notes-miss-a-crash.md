@@ -25,3 +25,6 @@ The log cannot stand in for the notes. It has each join, but no close of the ran
 **A regression of this fix,** found by the next model-made test: a record in the file always counted as newer than those in memory. An
 earlier program then hid the running one, whose host was not drained. Records are now ordered by the times of their joins.
 `launcher/stale_notes_hide_the_solver` shows it.
+
+That test also found that a crash's record was overwritten once 63 programs had given a status. One with a mere status now goes first, so
+a script with that many can still hide such a status, but no crash.

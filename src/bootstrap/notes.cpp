@@ -150,7 +150,13 @@ std::optional<std::size_t> choose_record(std::string_view records, bool is_alone
   // An earlier image of this process has not failed, since it has come to this one.
   if (!last.has_failed() || (has_own_id && start == own_start && start != 0)) return count - 1;
   if (is_alone && !has_own_id && ::kill(last.process, 0) == 0) return std::nullopt;
-  return std::min(count, most_note_bytes / note_record_bytes - 1);
+  if (count < most_note_bytes / note_record_bytes) return count;
+  // With no room left, a crash is the last thing to forget.
+  for (std::size_t index = count; index-- > 0;) {
+    const Notes each = parse_record(records.substr(index * note_record_bytes)).notes;
+    if (!each.has_failed() || each.status != 0) return index;
+  }
+  return count - 1;
 }
 
 void take_a_record(bool is_alone) {
