@@ -8,7 +8,7 @@
 
 **Fix.** One other host that sees it proves as much. With both levels that now suffices.
 
-**Test.** `checkpoints/both_levels_need_every_mount_at_the_start`.
+**Test.** `checkpoints/both_levels_need_every_mount_at_the_start`. `checkpoints/one_host_vouches_for_a_bare_mount` guards the limit.
 
 **Cost.** If only one host has the mount, that looks the same as if none had, so it is refused. So is a job whose leader lacks the mount,
 since only the leader looks for signs of a save. The changelog has the upgrade step.

@@ -10,4 +10,6 @@
 
 **Tests.** `keeper/copies_in_the_folder_hold_up_the_job`, and `LateRanks.GetOnlyAHiccupsTimeIfOneRankKnowsThatTheFolderHasTheirStep`.
 
-**Cost.** None. If the folder has only an older step, the loss of two partners' hosts still costs the 30 s.
+**Still open.** That the folder had the step was luck. In the next run of that seed, memory had step 250 and the folder 225, and the work
+resumed after 38.4 s. A host that is lost looks like one that is cut off, so the 20 s can be kept only by giving up a confirmed save that may
+come back. The wait stays, and `keeper/lost_partners_delay_the_fallback` is expected to fail.
