@@ -2,12 +2,17 @@
 
 #include <algorithm>
 
+#include "tests/known_issues/known_issue.hpp"
 #include "tests/sim/launcher/job/schedule.hpp"
 
 namespace landfall::sim::launcher {
 namespace {
 
 constexpr Layout usual{.hosts = 4, .spares = 1, .restarts = true, .shrinks = true};
+
+Episode named(std::string_view name) {
+  return *std::ranges::find(episodes(), name, &Episode::name);
+}
 
 class LaunchedJobs : public testing::TestWithParam<std::size_t> {};
 
@@ -29,18 +34,40 @@ void restart_the_first_agent(Site& site) {
   world().sleep_for(5s);
   first.is_up = true;
   site.start_agent(first);
-  require_work(site, world().now());
+  world().sleep_for(20s);
+  const std::uint64_t before = first.calls;
+  world().sleep_for(3s);
+  site.witness.require(first.calls - before <= 50, "pauses", "it has had {} calls in 3 s",
+                       first.calls - before);
 }
 
 TEST(ALaunchedJob, CallsItsFirstHostOnlyNowAndThen) {
   EXPECT_EQ(run_schedule({1, Episode{"first_host", restart_the_first_agent}, usual}).violation, "");
 }
 
+// These three are races, which their seeds may miss once the code has changed.
+
+/// The plan falls due just after a commit, which the keeper still has in a member's last report.
+TEST(ALaunchedJob, UndoesNoStepForAHostThatReturnsJustAfterACommit) {
+  const test::KnownIssue issue("no_step_is_undone", test::KnownIssue::Shows::rarely);
+  EXPECT_EQ(run_schedule({41, named("notices_to_half")}).violation, "");
+}
+
+/// The host has left during a handover, so the next supervisor still counts it as being drained.
+TEST(ALaunchedJob, KeepsTheNewAgentOfAHostThatHasLeft) {
+  const test::KnownIssue issue("agent.* ends with 143", test::KnownIssue::Shows::rarely);
+  EXPECT_EQ(run_schedule({89, named("notices_to_half")}).violation, "");
+}
+
+TEST(ALaunchedJob, KeepsTheRanksOfAHostThatIsLateAfterAnOutage) {
+  const test::KnownIssue issue("no_needless_end: rank", test::KnownIssue::Shows::rarely);
+  EXPECT_EQ(run_schedule({20'004, named("outage")}).violation, "");
+}
+
 /// It fails if the launcher learns anything from the real host, such as the time.
 TEST(ALaunchedJob, ReplaysExactly) {
   const auto digest_of = [](std::uint64_t seed) {
-    return run_schedule({seed, *std::ranges::find(episodes(), "lost_host", &Episode::name), usual})
-        .tally.digest;
+    return run_schedule({seed, named("lost_host"), usual}).tally.digest;
   };
   const std::uint64_t first = digest_of(1);
   EXPECT_EQ(first, digest_of(1));

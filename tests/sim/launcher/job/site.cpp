@@ -36,8 +36,8 @@ Site::Site(const Layout& layout, const std::filesystem::path& scratch, Witness::
 }
 
 void Site::watch_calls() {
-  for (Host& host : network.hosts()) {
-    const std::uint64_t calls = std::exchange(host.calls, 0);
+  for (const Host& host : network.hosts()) {
+    const std::uint64_t calls = host.calls - std::exchange(calls_seen_[&host], host.calls);
     witness.require(calls <= most_calls, "no_storm_of_calls", "h{} has had {} in {} s", host.number,
                     calls, seconds(time_for_calls));
   }

@@ -57,6 +57,7 @@ class Site {
   void watch_calls();
 
   std::filesystem::path scratch_;
+  std::map<const Host*, std::uint64_t> calls_seen_;
   std::map<const Task*, std::string> job_folders_;  ///< By agent.
 };
 
