@@ -9,13 +9,15 @@ good.
 **Cause.** A new supervisor noticed a closed link only if the agent had called it, and began every
 silence at zero.
 
-**Fix.** After 4 s it starts an agent on trial, which takes the place only if it finds it free.
-Where the user starts the agents, it goes by the others' word that the last supervisor has closed
-its lifelines. The ledger has each silence, in steps of 5 s.
+**Fix.** After 4 s it starts an agent on trial, which takes the place only if it finds it free. The
+ledger has each silence, in steps of 5 s. Where the user starts the agents, no trial can be made,
+and the wait remains. Taking the end of the last supervisor's lifelines for that of its parent was
+tried, and undone: a model-made test killed the supervisor while its agent stalled for 8 s, and that
+living agent was ended. A lifeline to the parent itself would be proof.
 
 **Test.** `agents/supervisors_host_reboots`, which takes 7 s, and
-`agents/killed_first_agent_is_missed`.
+`agents/hiccup_beside_a_killed_supervisor`. `agents/killed_first_agent_is_missed` shows what is
+left.
 
 **Cost.** A login every few seconds to a host that is unknown, and up to six records for each lost
-host. If a supervisor crashes, and its host is cut off for 4 s from that very moment, an agent that
-the user has started there is given up.
+host.

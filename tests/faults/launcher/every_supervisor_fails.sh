@@ -7,7 +7,7 @@ make_pool(4, listed=3)
 sh(f"landfall run --detach --job-dir job --hosts hosts --restart -- {SOLVER}")
 job = launch("landfall attach job")
 expect_work_on(range(3))
-sh("for tmp in tmp?; do mv $tmp old-$tmp; touch $tmp; done")
+sh("for tmp in tmp?; do until [ -f $tmp ]; do mv $tmp $(mktemp -u old-XXXXXX); touch $tmp; done; done")  # An agent may make it again.
 signal_process(0, "supervisor", signal.SIGKILL)
 expect(lambda: job.poll() is not None, "the job's end", seconds=45)
 if job.returncode != 1 or "failed on one host after another" not in text():

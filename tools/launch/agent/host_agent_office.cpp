@@ -76,7 +76,6 @@ void Agent::follow_the_term(const Succession& succession) {
   if (earlier == hello_.term || earlier == 0) return;
   if (link_.carrier()) link_.carrier()->close();
   link_ = {};
-  if (lifeline_ && lifeline_->has_ended_in_order()) hello_.ended_term = earlier;
   lifeline_.reset();
   if (setup_.has_wrapper()) errands_.clear();  // The next supervisor does not know of them.
   is_welcome_in_term_ = false;

@@ -115,8 +115,7 @@ struct Hello {
   std::uint32_t was_welcomed = 0;
   std::uint64_t machine = 0;  ///< See `own_machine`.
   // In a lasting job.
-  std::uint64_t term = 0;        ///< See `Election::term`.
-  std::uint64_t ended_term = 0;  ///< The last whose supervisor has closed its lifeline.
+  std::uint64_t term = 0;  ///< See `Election::term`.
   Position position{};
   std::uint64_t port = 0;
   bootstrap::Address address{};  ///< See `AgentSetup::address`.

@@ -145,7 +145,6 @@ void Agents::recall_places(const Notebook& kept) {
 }
 
 void Agents::recall(const Notebook& kept) {
-  kept.get("office", last_office_);
   for (Place place = 0; place < seats_.size(); ++place) {
     KeptSeat seat;
     kept.get(page_of("seat", place), seat);
@@ -162,7 +161,6 @@ void Agents::recall(const Notebook& kept) {
 void Agents::remember(Notebook& notebook) {
   notebook.put("added places", added_);
   notebook.put("dooms", dooms_);
-  notebook.put("office", KeptOffice{plan_.term, setup().place});
   for (Place place = 0; place < seats_.size(); ++place) {
     Seat& seat = seats_[place];
     const Hello hello = seat.hello.value_or(Hello{});
@@ -268,8 +266,6 @@ std::optional<Place> Agents::take_hello(const std::shared_ptr<Carrier>& carrier,
   if (seat.hello && seat.hello->carriers > hello.carriers) return std::nullopt;
   if (seat.lifeline && seat.lifeline->is_closed()) seat.lifeline.reset();
   seat.hello = hello;
-  if (hello.ended_term != 0 && hello.ended_term == last_office_.term)
-    has_last_supervisor_ended_ = true;
   seat.has_served = true;
   seat.is_summoned = false;
   seat.complaints.clear();
@@ -333,15 +329,8 @@ void Agents::look_for_an_outage(Clock::duration since_last_look) {
 /// A closed carrier may be a firewall's work, so it counts only if the agent was to end anyway: it
 /// is going, or cannot call and so ends with its ssh. The lifeline's end may be a proxy's, and an
 /// agent that lives would then call.
-bool Agents::has_proved_its_end(Place place) const {
-  const Seat& seat = seats_[place];
-  if (seat.closed_for <= time_to_call_again) return false;
-  // The last supervisor's lifelines stand in for its parent's, where no trial can be made. That has
-  // its time once the others have stopped coming.
-  if (!has_arrived(place)) {
-    return has_last_supervisor_ended_ && place == last_office_.place && !starts_agent_in(place) &&
-           Clock::now() > last_came_at_.value_or(Clock::now()) + time_to_call_again;
-  }
+bool Agents::has_proved_its_end(const Seat& seat) {
+  if (!seat.link.carrier() || seat.closed_for <= time_to_call_again) return false;
   if (seat.is_going) return true;
   if (seat.lifeline) return seat.lifeline->has_ended_in_order();
   return seat.start && seat.link.carrier() == seat.start->carrier();
@@ -361,7 +350,7 @@ void Agents::look_at(Place place, Clock::duration since_last_look) {
   if (!seat.link.is_open()) seat.closed_for += since_last_look;
   if (status_) return;
   if (!is_present(place)) return look_at_start(place);
-  if (has_proved_its_end(place)) return give_up(place, {no_connection}, "it has gone");
+  if (has_proved_its_end(seat)) return give_up(place, {no_connection}, "it has gone");
   if (has_been_silent_too_long(seat)) return give_up(place, {no_connection}, "it does not answer");
   look_at_trial(place);
 }

@@ -196,13 +196,6 @@ class Agents {
     static auto fields(auto& m) { return std::tie(m.name, m.login); }
   };
 
-  struct KeptOffice {
-    std::uint64_t term = 0;
-    Place place = 0;
-
-    static auto fields(auto& m) { return std::tie(m.term, m.place); }
-  };
-
   struct Caller {
     std::shared_ptr<Carrier> carrier;
     Clock::time_point since = Clock::now();
@@ -221,7 +214,7 @@ class Agents {
   void take_lifeline(Caller& caller, const Message& message);
   void send_pulse(Seat& seat) const;
   void look_for_an_outage(Clock::duration since_last_look);
-  [[nodiscard]] bool has_proved_its_end(Place place) const;
+  [[nodiscard]] static bool has_proved_its_end(const Seat& seat);
   [[nodiscard]] bool has_been_silent_too_long(const Seat& seat) const;
   void look_at(Place place, Clock::duration since_last_look);
 
@@ -258,8 +251,6 @@ class Agents {
   std::uint64_t next_key_ = std::uint64_t{1} << 32;
   std::optional<Process> step_;
   std::optional<Clock::time_point> last_came_at_;
-  KeptOffice last_office_;
-  bool has_last_supervisor_ended_ = false;  ///< By an agent's word.
   bool is_any_lost_ = false;
   std::optional<Clock::duration> outage_;  ///< For how long most agents have been silent.
   Clock::time_point next_pulse_{};

@@ -105,16 +105,25 @@ void Succession::note_served() {
   failures_ = 0;
 }
 
+bool Succession::is_out_of_time() const {
+  return now_ + time_to_agree > served_at_ + std::chrono::seconds(setup_.patience);
+}
+
+/// Terms also pass while nobody can reach the supervisors, so they count only beside a failure.
+void Succession::note_failure() {
+  ++failures_;
+  if (term() > served_in_term_ + most_useless_terms && is_out_of_time())
+    make(election_.end_the_job());
+}
+
 /// An agent whose supervisor has failed wins only if no other can, or by chance after an outage. So
 /// it tries once more.
 void Succession::take_office() try {
-  const bool have_all_failed = failures_ > 1 || term() > served_in_term_ + most_useless_terms;
-  if (have_all_failed && now_ + time_to_agree > served_at_ + std::chrono::seconds(setup_.patience))
-    return make(election_.end_the_job());
+  if (failures_ > 1 && is_out_of_time()) return make(election_.end_the_job());
   start_supervisor(term());
 } catch (const std::exception&) {
-  ++failures_;
   election_.note_own_end(now_);
+  note_failure();
 }
 
 void Succession::start_supervisor(std::uint64_t term) {
@@ -176,7 +185,7 @@ void Succession::look_after_supervisor() {
   if (exit_ && term() == supervisors_term_) {
     note_gone();
     election_.note_own_end(now_);
-    if (exit_->code != no_connection) ++failures_;  // With that it steps down.
+    if (exit_->code != no_connection) note_failure();  // With that it steps down.
   }
   if (exit_ || term() > supervisors_term_) supervisor_.reset();
 }

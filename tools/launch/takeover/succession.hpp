@@ -50,6 +50,8 @@ class Succession {
 
  private:
   void note_served();
+  [[nodiscard]] bool is_out_of_time() const;
+  void note_failure();
   void take_office();
   void start_supervisor(std::uint64_t term);
   void look_after_supervisor();
