@@ -13,6 +13,7 @@ names, so search the whole page too.
 - [Five tests failed once each on crowded cores](ci-03-tests-that-failed-on-crowded-cores.md)
 - [`inspect` pushes to a ready queue after its node is gone](ci-04-push-after-the-node-is-gone.md)
 - [A test of a stopped relay waited for a `close` of up to 19 minutes](ci-05-close-waits-for-a-killed-relay.md)
+- [The test of a failed join counted a thread that had ended](ci-first-count-of-threads.md)
 - [A test gave thousands of pending receives one buffer](ci-offers-share-a-buffer.md)
 - [A test of the launcher took another process for its rank](ci-reused-process-id.md)
 - [A test of the copies' memory measured the program's allocator too](ci-third-copy-measured-the-allocator.md)
@@ -126,6 +127,7 @@ names, so search the whole page too.
 - [`starpu_mpi_barrier` did not meet `MPI_Barrier`](runtimes-08-mixed-barriers.md)
 - [A wait on a communicator with ranks outside the job left sends pending](solvers-04-wider-wait.md)
 - [`close` and `exit(0)` missed a failed `starpu::send`](solvers-06-starpu-send-unheard.md)
+- [A StarPU matrix or block of 2^32 elements was cut short, with status 0](starpu-matrix-cut-short.md)
 
 ## Building and installing
 
@@ -145,12 +147,15 @@ names, so search the whole page too.
 - [An input that was set off by a comma became a note](graph-input-spills-into-a-note.md)
 - [A graph inside a task hid a failed send](graphs-03-graph-inside-a-task.md)
 - [A failure that the graph had handled gave status 79](graphs-07-handled-failure-gives-79.md)
+- [Behind a wrapper that cleared the environment, each replay ran the whole graph](hidden-replays-run-alone.md)
 - [A graph whose numbers are grouped with spaces got other edges](new-graph-grouped-inputs.md)
 - [`replay --link` ran faster than its lower bound](new-replay-beats-its-bound.md)
 - [With a hosts file, every `replay` rank took the whole host](new-replay-takes-the-whole-host.md)
 - [`replay` did not compare bytes 8 to 15 of a block](new-replay-unchecked-bytes.md)
 - [Two ditto marks dropped a task or a host](operator-07-ditto-marks-drop-a-row.md)
 - [A row of totals above a comment ran as a task](operator-08-total-above-a-comment.md)
+- [After a cleaner, `replay` took silence for a receipt](output-12-cleaner-forges-a-receipt.md)
+- [A replay of one rank within a larger launch lost its report](output-19-lone-replay-passes-the-gate.md)
 - [`replay` ignored a folder under `--checkpoint-every 0`](saves-21-replay-ignores-its-folder.md)
 - [A wait on a row left a synchronous send pending](solvers-03-wait-on-a-row.md)
 - [`replay` hung on hosts with different numbers of cores](store-03-replay-hosts-differ.md)
@@ -169,10 +174,12 @@ names, so search the whole page too.
 - [A stopped process held a finished Slurm job](launcher-12-stopped-rank-holds-slurm.md)
 - [The metrics recipe replaced a good file with a cut one](new-metrics-recipe-on-a-full-disk.md)
 - [A requeue hung the Slurm recipe, and left its folder](operations-02-requeue-hangs-recipe.md)
+- [Under Slurm, a reset or a lost node dropped the result, with status 0](output-09-slurm-drops-output.md)
 - [Restarts under the Slurm recipe failed once its keeper had died](recoveries-04-slurm-keeper-stays-down.md)
 - [The Slurm recipe's keeper mended nothing while no rank followed it](restarts-01-slurm-keeper-stops-mending.md)
 - [Slurm recorded 0 for a job that had lost a node](sites-01-slurm-lost-node-gives-0.md)
 - [From Slurm 23.02, a job that outlived a node was recorded as failed](slurm-23-fails-a-recovered-job.md)
+- [Slurm kept a job that had lost its batch script's node](slurm-keeps-a-job-without-its-script.md)
 - [Under Slurm 26.05 with a topology, meeting by the node list timed out](slurm-numbers-tasks-by-topology.md)
 - [Slurm's signals did not reach the program at most sites](slurm-warning-misses-the-program.md)
 - [A node that was cut off failed a recovered job, from Slurm 23.02](status-cut-off-node-failed-a-recovered-job.md)
@@ -185,13 +192,17 @@ names, so search the whole page too.
 
 ## Checkpoints
 
+- [A backup resumed from a branch that the user had abandoned](abandoned-branch-beats-the-last-backup.md)
 - [In C, a block beside a larger pin was saved as the whole pin](c-pin-overrides-its-block.md)
 - [In C, a save's `released` could run after its context had been freed](c-released-outlives-its-context.md)
+- [A job waited 30 s for copies that its folder had too](copies-in-the-folder-hold-up-the-job.md)
 - [A save that fails deletes a backup's lone draft (open)](drafts-01-failed-save-deletes-a-lone-draft.md)
+- [In a job of three, one drain made all saves wait for a hung folder](drain-of-a-third-waits-for-the-folder.md)
 - [A job that was told to end lost the work since its last save to the folder](drains-01-last-save-misses-the-folder.md)
 - [A host with SIGTERM left at a save that was only in memory, and the job then failed](drains-02-host-with-nowhere-to-go.md)
 - [A rank was restarted on a host with SIGTERM, and a job's only rank had no last save](drains-restart-on-a-doomed-host.md)
 - [A save whose files failed at their close was confirmed](failed-close-was-confirmed.md)
+- [One process that could not be started ended the launcher in a resume](failed-start-ends-a-resume.md)
 - [A save was confirmed although one rank's writes stayed private](folders-01-private-writes.md)
 - [Ranks that left early, without `finish`, failed the job](folders-05-early-leavers.md)
 - [A crash within 2 s of a close lost a checkpoint in memory](folders-06-crash-soon-after-a-close.md)
@@ -213,37 +224,58 @@ names, so search the whole page too.
 - [A link that slowed down ended a handover](heirs-04-slowed-link.md)
 - [A save during an exit was confirmed although nobody had room for it](heirs-05-refused-save.md)
 - [An heir that stopped after its greeting made `close` late](heirs-06-heir-stopped-midway.md)
+- [Heirs closed with success, and took the last copies along](heirs-take-the-last-copies.md)
 - [A healed cut of the keeper's host retired healthy ranks, and lost a checkpoint](histories-01-healed-cut-retires-the-healthy.md)
 - [`close` succeeded although a pending save was lost](histories-close-misses-pending-save.md)
 - [A hiccup retired healthy ranks, and lost their checkpoint](journals-01-hiccup-retires-healthy-ranks.md)
 - [A run that was refused the folder saved there later](journals-02-refused-run-saves-after-finish.md)
 - [A second `restore` gave `bad_checkpoint` with every copy whole](journals-03-rollback-without-keeper-looks-lost.md)
 - [Queued saves failed 12 and 18 s after a member's death](journals-04-queued-saves-fail-late.md)
+- [A closing job said that its last save was made, though the folder had refused it](last-save-gives-up-on-the-folder.md)
 - [One lasting block kept its whole save mapped](lasting-blocks-keep-every-save-mapped.md)
+- [After an outage, the last hosts to return are retired with the last copies](late-hosts-lose-the-checkpoint.md)
 - [A job that had resumed could fail although its work was done](launcher-resumed-job-is-taken-for-a-script.md)
+- [A leader whose host lacked the mount called the checkpoint gone](leader-without-the-mount-ends-the-job.md)
 - [One lost host under `--fan-out` took both copies of a checkpoint](leads-05-fan-out-loses-both-copies.md)
 - [A second run deleted the first one's checkpoint](leads-06-second-run-deletes.md)
 - [Another program resumed from this one's blocks](leads-07-other-program-resumes.md)
 - [A checkpoint whose last part was empty could not be restored](leads-08-empty-last-part.md)
 - [A rank that left during `landfall retire` gave its copies to the ranks that went](leaver-hands-its-copies-to-the-retired.md)
+- [Ranks closed with success, and took the last copies of the checkpoint along](leavers-take-the-last-copies.md)
 - [Leavers gave up on a paused heir after 10 s](ledgers-03-leavers-skip-a-paused-heir.md)
 - [A save that ended during an exit was lost, or hung the exit](ledgers-06-save-during-an-exit.md)
 - [A full disk under the launcher's output lost the report and the checkpoint](leftovers-01-launchers-full-disk.md)
 - [`finish` deleted the newest checkpoint and left an older one](legacies-01-finish-leaves-an-older-step.md)
 - [A queued `save` dropped the committed checkpoint](legacies-02-queued-save-drops-the-committed-one.md)
 - [A failed save's images took the room of the confirmed ones](legacies-03-failed-save-takes-the-room.md)
+- [A mount behind a link, or a packed checkpoint, gave `fresh`](linked-mount-point-gave-fresh.md)
 - [On NFS, a job resumed from a folder that had been moved away](moved-folder-was-resumed.md)
 - [A replaced rank 0 put an old checkpoint over a newer one](new-tomography-stale-root.md)
+- [A job that a rank had submitted could not resume](next-job-inherits-a-resume.md)
 - [The launcher deleted checkpoints that lay in its job folder](operator-01-launcher-deletes-checkpoints.md)
 - [A folder that was merged from two backups resumed the wrong job](operator-03-merged-backups.md)
+- [`finish` deleted the checkpoint before the result had reached the launcher](output-01-finish-deletes-before-the-result-is-out.md)
+- [`finish` deleted the checkpoint of a result that was never written](output-02-finish-deletes-a-result-that-was-never-written.md)
+- [A hiccup left the output with one copy, and the copies with no status](output-05-hiccup-drops-all-deputies.md)
+- [A drain took the last copies of the output](output-06-drain-takes-the-last-copies.md)
+- [A handover stopped the keeper while it waited for the output](output-07-handover-waits-for-the-output.md)
+- [A result in `std::cout` was lost with the checkpoint](output-18-result-in-cout.md)
+- [`finish` waited for an answer from an agent that had gone](output-20-finish-waits-for-a-gone-agent.md)
+- [A rank that had silenced its output failed `finish`](output-21-silenced-rank-fails-finish.md)
+- [With a long timeout, the launcher still killed the stopped holders of the last copies](patient-job-kills-stopped-partners.md)
+- [An added host lost its rack, so one rack had both copies](pool-added-host-lost-its-rack.md)
 - [A second `Checkpoints` skipped its work](public-04-second-checkpoints-skips-work.md)
 - [`finish` left another user's checkpoint](public-05-finish-keeps-an-older-checkpoint.md)
 - [A failed save with no callback was heard by nobody](public-06-save-with-no-callback.md)
 - [A save behind an interrupted restore got invalid_argument](queued-save-got-invalid-argument.md)
 - [A rank that was lost while `finish` cleared the folder gave status 0](rank-lost-while-finish-clears-the-folder.md)
 - [The replacement of a rank that had closed was offered no copies](recoveries-01-restarted-leaver-gets-no-copies.md)
+- [Each recovery left more old copies in memory](recoveries-pile-up-old-copies.md)
 - [A restart hid a loss during `finish`, or did all the work again](restart-hides-a-loss-in-finish.md)
+- [A resume started from step 0, or took back a folder that it had lost](resume-forgets-its-run.md)
 - [A resume went back to the folder's checkpoint, and did not tell the program](resume-hides-a-step-back.md)
+- [A job that had resumed and finished gave 1 for a rank that it had left out](resumed-job-fails-for-a-left-out-rank.md)
+- [`landfall retire` took the last copies from a job that keeps its own](retire-takes-a-programs-own-copies.md)
 - [`landfall retire` destroyed a checkpoint in memory](retire-takes-the-last-copies.md)
 - [A save after a failed restore deleted the checkpoint](save-after-a-failed-restore.md)
 - [A save was confirmed in a folder that was not shared](saves-01-unshared-folder.md)
@@ -264,8 +296,10 @@ names, so search the whole page too.
 - [A power cut undid `finish`](saves-18-power-cut-undoes-finish.md)
 - [A hung mount hung a save with no word](saves-20-hung-mount.md)
 - [Copies in memory cost a quarter too much](saves-22-copies-cost-more-memory.md)
+- [A save that answered a notice never went on to the folder](saves-at-notices-never-reach-the-folder.md)
 - [A checkpoint in memory cost a rank one more copy than the manual said](saves-keep-a-third-copy.md)
 - [A second survey resumed from the first one's checkpoint](second-survey-resumed-the-first.md)
+- [`restore` gave `fresh` beside signs of an earlier save](signs-of-a-save-gave-fresh.md)
 - [A twin that was refused in its first save saved after the other run's `finish` (open)](silences-02-twin-refused-in-a-save.md)
 - [No save after `restore` had refused a draft beside an older checkpoint (open)](silences-03-no-save-after-a-refused-draft.md)
 - [The launcher deleted the saved copy of a report](sites-03-launcher-deletes-saved-report.md)
@@ -306,15 +340,21 @@ names, so search the whole page too.
 - [`run --hosts` accepted a secret file that all could read](128-hosts-open-secret.md)
 - [`run --hosts` waited for ever for a host that had died](146-host-dies-under-ssh.md)
 - [One of several added hosts stayed a spare, beside a vacant rank](addition-forgets-an-earlier-one.md)
+- [Agents with different arguments formed one job](agents-with-other-commands-mix.md)
+- [`attach` waited for good on a host whose agent was stopped](commands-03-attach-follows-a-stopped-host.md)
+- [Ctrl-C on `--detach` left the job running, in silence](commands-04-interrupted-detach.md)
 - [A rank was moved to a spare that had been drained](drains-02-drained-spare-gets-a-rank.md)
 - [After a takeover, `add` waited for the agent of a drained host](drains-03-add-waits-for-an-old-agent.md)
+- [As a container's first process, an agent reaped no orphans](first-process-leaves-zombies.md)
 - [A spare took a living script's rank, or failed before its stage began](gates-03-spares-between-stages.md)
 - [A spare forked an old copy of the log](keeper-07-spare-forks-an-old-log.md)
+- [Past 48 MB of ledger, no agent could take over](large-ledger-ends-all-takeovers.md)
 - [Ctrl-Z ended a job on several hosts](launcher-06-ctrl-z.md)
 - [The launcher waited for a retired rank](launcher-07-retired-rank-holds-the-launcher.md)
 - [A crash on a spare host discarded its free slots](launcher-08-spare-slots-discarded.md)
 - [A spare host got ranks at the start](launcher-09-spare-host-not-free.md)
 - [Three ways in which a job with agents gave 0 wrongly, and one that left ranks](launcher-agents-give-false-statuses.md)
+- [The launcher deleted the user's files in the job folder](launcher-deletes-the-users-files.md)
 - [Two short outages ended every rank while the launcher's output was unread](leftovers-02-unread-output-and-an-outage.md)
 - [The launcher gave a host up too late, or too soon](leftovers-03-silent-hosts.md)
 - [The launcher waited for a stopped program behind a wrapper](leftovers-06-stopped-behind-a-wrapper.md)
@@ -326,15 +366,26 @@ names, so search the whole page too.
 - [Under `run --hosts --restart`, ranks that all failed before `join` could never start the job](new-restarts-could-not-start-the-job.md)
 - [A remote rank's servant killed other people's processes](new-servant-outlived-its-keeper.md)
 - [A rank that missed its roster was taken into the next program's job (fixed under `run --hosts`)](new-slept-through-a-stage.md)
+- [A new supervisor waited 34 s for an agent that was gone](new-supervisor-waits-for-a-dead-agent.md)
 - [Under `run --hosts`, a dead rank was not noticed while its ssh lived](new-unread-output-hides-a-remote-death.md)
+- [The only spare's hiccup made a notice end the job](only-spare-is-silent-during-a-notice.md)
 - [The next stage missed ranks that had moved to a spare host](operator-09-next-stage-misses-moved-ranks.md)
 - [The next stage lacked a rank that a spare had taken](operator-11-next-stage-misses-spare.md)
 - [An old launcher removed a new job's folder](operator-12-old-launcher-ends-a-new-job.md)
+- [A leaving agent went before its lines were printed](output-08-leaving-agent-drops-its-lines.md)
+- [A terminal that echoed swallowed output](output-15-echo-swallows-output.md)
+- [Over ssh, a drain gave 0 while the host still had lines](output-16-drain-over-ssh-takes-lines.md)
+- [A failed `landfall add` spent the job's spare](pool-failed-add-spent-the-spare.md)
+- [A spare's hiccup made the job fail at the next crash](pool-spares-hiccup-ended-the-job.md)
+- [Three seconds at the process limit ended every agent of a detached job](process-limit-ends-agents.md)
 - [A hung job folder hung the launcher](public-09-hung-folder-hangs-the-launcher.md)
+- [A second of TCP resets ended every rank](resets-end-every-agent.md)
 - [After a cleaner or a swap of the folder, a spare did not start its rank in the next stage](restarts-07-spare-forgets-its-rank.md)
 - [A spare did not take a rank that was lost between stages](sites-08-spare-misses-loss-between-stages.md)
 - [A program with LANDFALL_SIZE=1 entered its launcher's job](sites-10-lone-tool-enters-the-launch.md)
+- [A spare waited 34 s for its lost parent in the tree](spare-waits-for-its-lost-parent.md)
 - [With a hosts file, no spare started its rank in the next stage](standby-10-stage-misses-spare.md)
+- [While an agent held a notice back, the status could be wrong both ways](status-under-a-held-notice.md)
 - [Nine faults in the launcher's fixes](statuses-01-faults-in-the-launchers-fixes.md)
 - [The end of a detached job's first agent was taken for the job's status](takeover-02-first-agents-end-taken-for-the-jobs.md)
 - [Under `run --hosts`, a cleaned job folder was never mended](upgrades-09-cleaner-hides-a-job-on-hosts.md)
@@ -358,9 +409,11 @@ names, so search the whole page too.
 - [A cut in the middle of `readmit` left the replacement waiting](135-half-readmitted.md)
 - [A verdict waited behind a flood of `inspect` calls](145-verdicts-behind-posts.md)
 - [A failed restart, hosts from a pipe, and a folder with a blank went wrong](155-launcher-edges.md)
+- [`landfall abort` gave 0 although the job ran on](abort-that-tells-nobody-gives-0.md)
 - [Five flaws of the keeper's new rules](anchors-01-flaws-of-the-new-rules.md)
 - [The keeper retired running ranks before every verdict was in](blame-before-every-verdict.md)
 - [A collective of an old view failed a drain in the next](clients-07-old-view-fails-drain.md)
+- [On a full disk, a job could not be aborted](commands-01-full-disk-blocks-abort.md)
 - [The remedy for a late keeper did nothing, or retired a healthy replacement](copies-05-no-way-to-excuse-a-founder.md)
 - [Aborts that waited for the keeper did not hold](copies-07-aborts-that-wait.md)
 - [Two keepers counted one rank's pledge, and the job split](copies-10-a-pledge-counted-by-two-keepers.md)
@@ -368,6 +421,7 @@ names, so search the whole page too.
 - [A keeper that was killed while busy left no legacy](everything-01-busy-keeper-leaves-no-legacy.md)
 - [The recovery loop died in an outage of the keeper](example-died-in-a-keeper-outage.md)
 - [A retired leader woke, and shut out the next job](folders-03-retired-leader-publishes.md)
+- [A new process loses each race for the log](frequent-commits-shut-out-a-replacement.md)
 - [A final commit waited for ever behind held-back errors](gates-05-held-errors-hold-the-commit.md)
 - [A leaver missed a replacement that had only just joined](handovers-08-unintroduced-replacement.md)
 - [When a cut healed, the keeper retired the ranks that came back second](healing-cut-retires-the-slower.md)
@@ -388,6 +442,8 @@ names, so search the whole page too.
 - [The wrong rank was retired: the first to notice a cut, or the last to notice its end](keeper-17-mixed-timeouts.md)
 - [`no_keeper` came after up to 16 s](keeper-18-no-keeper-comes-late.md)
 - [The keeper now and then missed a crash](keeper-crash-before-the-mark.md)
+- [A replaced keeper enters a crash, and its own rank is retired for that](keeper-enters-a-crash-alone.md)
+- [Behind address translation, one crash ended the job](keeper-is-named-by-a-private-address.md)
 - [Ranks put nobody through to the keeper, if its first answer had been lost](keeper-relays-never-learned-its-address.md)
 - [A keeper on the small side of a cut retires the large one](keeper-retires-the-larger-side.md)
 - [A copy of the folder from before the first view split the job](keepers-01-early-copy-splits.md)
@@ -397,6 +453,7 @@ names, so search the whole page too.
 - [A second listed keeper took a rank whose link to the first was dead](keepers-05-standby-takes-a-rank.md)
 - [`--dead` for the dead rank alone was not enough](keepers-06-dead-word-is-not-enough.md)
 - [A restart of the keeper and a crash, both before the first view, stalled the job](keepers-07-restart-before-first-view.md)
+- [A supervisor's host that dropped large packets was never replaced](large-packets-block-the-election.md)
 - [A restart after the final commit turned a failure into success](launcher-01-restart-hides-a-failure.md)
 - [`--min-ranks` hid failures, and did not bound the last view](launcher-02-min-ranks-hides-a-failure.md)
 - [An abort dropped output that ranks had flushed](launcher-04-abort-loses-output.md)
@@ -444,10 +501,13 @@ names, so search the whole page too.
 - [A rank on a host that passes no blocks was retired and restarted for ever](record-r18-bad-host-rejoins.md)
 - [A full job folder spent all restarts, and failed commits](recoveries-03-nearly-full-folder.md)
 - [`run_in_views` did not wait for a late keeper if `peer_timeout` was under a second](recovery-loop-guesses-no-keeper.md)
+- [A relay keeps a rank with an old keeper](relay-leads-to-an-old-keeper.md)
+- [A restarted rank's call got the answer to its predecessor's](reply-to-an-earlier-life.md)
 - [Under mpirun with a keeper, an abort often printed no cause](restarts-04-abort-with-no-cause.md)
 - [Dropped commits that a rank brought back shifted the log's indices](restored-commits-shifted-the-log.md)
 - [A replacement's revocation missed a rank that had readmitted it](revocation-misses-a-readmitting-rank.md)
 - [Rounding cleared the suspicion of a dead rank, and a commit failed after 10.7 s](rounding-cleared-the-suspicion-of-a-dead-rank.md)
+- [A crash that always came at the same step was restarted for ever](same-crash-is-restarted-for-ever.md)
 - [Five faults in and beside the keeper's latest fixes](silences-01-faults-in-the-keepers-fixes.md)
 - [A cleaner of TMPDIR stopped restarts and later stages](sites-11-cleaner-of-tmpdir.md)
 - [A stage without views lacked a rank, and the status was 0](sites-14-later-stage-lacks-a-rank.md)
@@ -462,9 +522,10 @@ names, so search the whole page too.
 - [Jobs with two keepers stalled after all was healed](standby-12-stalls-with-two-keepers.md)
 - [A copy of the folder from before a late keeper forked the log](standby-13-late-keepers-early-copy.md)
 - [An abort was forgotten if the keeper was down or unsure](standby-14-abort-is-forgotten.md)
+- [A replaced process queues one batch of receives when it wakes (open, with no fix)](stopped-batch-completes-late.md)
 - [A group in a shrunk view waited for the dead rank](store-04-group-in-shrunk-view.md)
 - [The supervisor waited for a stopped rank, and spent restarts in vain](supervisor-waits-and-spends-in-vain.md)
-- [After a takeover, a vacant rank's replacement was refused (open)](unbacked-replacement-shuts-a-rank-out.md)
+- [After a takeover, a vacant rank's replacement was refused](unbacked-replacement-shuts-a-rank-out.md)
 - [Each view kept 3.5 KB](user-05-views-keep-memory.md)
 - [A stopped rank on a healthy host was never restarted](user-06-stopped-rank-not-restarted.md)
 - [One fault after another started the clock again](verdict-03-each-step-had-its-own-clock.md)
@@ -484,12 +545,15 @@ names, so search the whole page too.
 - [One kill of rank 0 at the start made the folder stale](131-root-dies-in-join.md)
 - [`join` hung inside `dlopen`](144-join-inside-dlopen.md)
 - [`join` named the wrong cause or the wrong ranks](157-wrong-cause.md)
+- [After a cleaner, another user could have a rank overwrite its user's files](another-user-takes-a-cleaned-folder.md)
 - [A hiccup at a stage's deadline, or an old log, fails a join (open)](blames-02-faults-at-a-joins-deadline.md)
 - [The new limit on joins held up urgent and healthy gets](blocks-01-join-limit-holds-gets.md)
+- [A working folder behind a link was not found on the hosts](commands-05-working-folder-behind-a-link.md)
 - [A `std::new_handler` that was set after `join` made a shortage fatal](core-14-later-new-handler.md)
 - [A newcomer that died in `join` keeps its rank from the spares](dead-newcomer-keeps-a-rank-from-spares.md)
 - [An empty folder meant both not begun and finished](empty-folder-meant-two-things.md)
 - [Status 3 became 79 if a shared library's constructor had joined](exits-07-status-lost-after-early-join.md)
+- [A finished job with `--stage` hung, and then gave 255](finished-stage-waits-for-a-lost-host.md)
 - [A folder that 0.4 left after two kills was refused](folders-04-released-folder-refused.md)
 - [A relative folder failed below a folder that the user may not search](folders-10-closed-ancestor.md)
 - [A slow reader of a running job's folder got `fresh`](folders-11-slow-listing.md)
@@ -502,16 +566,22 @@ names, so search the whole page too.
 - [Two programs that are given one name become one job](leftovers-08-programs-of-one-name.md)
 - [With a hosts file and no rank, a process ran alone](new-hosts-without-rank.md)
 - [SIGTERM killed a rank that had just moved, and the job failed with an old folder](notice-finds-a-new-rank.md)
+- [A stage's result was only in the supervisor's memory](output-11-result-only-in-memory.md)
+- [No host could be added once those of the hosts file had all left](pool-no-host-could-come-after-the-listed.md)
+- [`landfall drain` on an ended job's folder drained another job](pool-old-folder-drained-a-new-job.md)
 - [A hung job folder hung `next_view` and `close`](public-09-hung-folder-hangs-views.md)
 - [A job folder that had lost files was taken for a new one](public-10-damaged-folder-taken-for-new.md)
 - [A link that damages packets kept ranks from joining](record-04-damage-ends-the-search.md)
 - [A typed secret was cheap to guess from a recorded handshake](record-R46-cheap-guesses.md)
 - [A rename that NFS repeated failed `join`](repeated-rename-failed-join.md)
+- [A rank that ran as root could not join a user's job](root-rank-refuses-its-users-folder.md)
 - [A relative folder moved with `chdir`](saves-08-relative-folder.md)
+- [Two scripts of one interpreter, or two programs with an exchange, become one job](scripts-and-exchanges-mix.md)
 - [A rank that is back in time for a third stage is thrown out (open)](silences-04-rank-back-for-a-third-stage.md)
 - [An outage as a stage began ended the job](sites-07-outage-between-stages.md)
 - [A job folder that took no writes for a moment ended the job](sites-09-full-folder-strands-next-stage.md)
 - [A crash while the job folder was swapped for a backup forked the log](sites-13-crash-during-restore.md)
+- [One stopped rank kept a job from resuming from its folder](stopped-rank-blocks-a-resume.md)
 - [Two programs with one name became one job](two-programs-became-one-job.md)
 - [Two backups of one job of 0.4, in one folder, are refused (open)](upgrades-05-two-backups-of-one-old-job.md)
 
@@ -533,6 +603,8 @@ names, so search the whole page too.
 - [Reductions and multicasts of two threads on one tag were mixed](clients-01-two-threads-mix.md)
 - [`close` did not return a collective's failure](clients-06-collective-unheard-at-close.md)
 - [`all_gather` did not compare types](clients-09-gather-other-types.md)
+- [An allreduce with a function gave its members different bits](function-sums-in-the-workers-environment.md)
+- [A multicast ignored `exact_size` and `header`](multicast-ignores-its-options.md)
 - [An allreduce with a bad buffer killed the rank that combined](new-allreduce-bad-buffer.md)
 - [A group's multicast to any rank waited for the whole job](new-multicast-to-any.md)
 - [A full early budget hung a pair's barrier](programs-06-pairs-barrier.md)
@@ -551,6 +623,7 @@ names, so search the whole page too.
 - [A paused owner was flooded, and a trickle of slow blocks held up other gets](endings-09-line-of-fetches.md)
 - [Pinned blocks made a cache of 128 MiB take 205](endings-12-padding-passes-the-cap.md)
 - [Seed 805 of `whole_record.sh` has gets that take over five timeouts (open)](everything-seed-805-slow-gets.md)
+- [A get soon after a readmission waited for ever](get-waits-for-a-dead-download.md)
 - [The last host got only one copy](ledgers-01-last-host-gets-one-copy.md)
 - [The gets of a killed owner never failed](store-02-lost-owner-never-reported.md)
 - [A waiting `get_all` held a withdrawn block](store-06-waiting-get-holds-block.md)
@@ -569,7 +642,10 @@ names, so search the whole page too.
 - [A post from an exit handler wrote into freed memory](102-post-at-exit.md)
 - [On a closed node, completions overtook each other](118-order-on-a-closed-node.md)
 - [Without a shutdown, the first rank to exit ended the others](adapters-20-no-shutdown.md)
+- [A chain of `AtOnce` callbacks overflowed the stack in `close`](at-once-chain-overflows-the-stack.md)
 - [A bare `close` lost sends with status 0](bare-close-loses-sends.md)
+- [A served call said `not_delivered`, and a dropped one's failure went unheard](call-had-two-outcomes.md)
+- [`attach` printed nothing of a job that had left no status](commands-02-attach-hides-a-dead-job.md)
 - [Sends succeeded although the receiver was in `exit`](core-01-exit-confirms-unqueued.md)
 - [A failure in the ready queue was lost at `exit(0)`](core-02-queued-failure-at-exit.md)
 - [`exit(0)` dropped the last confirmation](core-03-exit-drops-confirmation.md)
@@ -578,7 +654,9 @@ names, so search the whole page too.
 - [`quick_exit(0)` hid a lost send](core-12-quick-exit.md)
 - [`exit(0)` inside a queue's `push` looked like a crash](core-15-exit-inside-a-turn.md)
 - [Ranks that leave without a close make the rest a minority](early-leavers-stop-the-rest.md)
+- [`exit(0)` dropped the news that a receive's source had left](exit-drops-a-queued-peer-left.md)
 - [A failed receive without a callback gave status 0](failed-receive-goes-unheard.md)
+- [A program that crashed behind `| tee` gave status 0](failure-behind-a-pipe-gives-0.md)
 - [A closing rank kept the last departures to itself](last-departure-not-passed-on.md)
 - [A peer's status hid that of the rank that had failed](launcher-22-peer-hides-the-status.md)
 - [`close` waited for each member in turn behind a link that drops large packets](ledgers-05-close-waits-for-each-in-turn.md)
@@ -586,13 +664,17 @@ names, so search the whole page too.
 - [`exit` from several callbacks at once crashed](new-exit-from-many-callbacks.md)
 - [`exit` did not end while a peer kept sending](new-exit-under-traffic.md)
 - [A second job evicted the first after an exit code of 255](new-second-job-evicts-by-exit-code.md)
+- [A job that a signal had cut short gave status 0](obliged-signal-gives-0.md)
 - [A job that said that it would fail gave status 0](obliging-ranks-give-status-0.md)
+- [A removed or cut `output` lost lines, with status 0](output-13-damaged-output-goes-unnoticed.md)
+- [A notice killed the ranks of a job that was about to exit with 0](pool-notice-killed-a-finished-job.md)
 - [A member that closed left parts with one copy](public-02-closed-member-halves-a-checkpoint.md)
 - [A forked child hung in `exit` under AddressSanitizer](record-R70-fork-under-a-sanitizer.md)
 - [The tomography example exited with 0 unfinished](saves-19-tomography-succeeds-unfinished.md)
 - [A dead connection took the report, with status 0](sites-02-dead-connection-takes-report.md)
 - [A failed `async_receive` left status 0](solvers-07-awaited-receive.md)
 - [A detached job gave 0 with lines of its output missing](takeover-01-full-disk-gives-status-0.md)
+- [A wrapper's last work was killed or ignored, with status 0](wrappers-last-work-is-cut-off.md)
 
 ## Links, routes and lost peers
 
@@ -617,8 +699,11 @@ names, so search the whole page too.
 - [One long-lived receive silenced `warn_after`](161-warn-after.md)
 - [Short pauses around a cut let the smaller side go on](blames-01-pauses-turn-the-blame.md)
 - [Founders counted for both sides of a cut](copies-01-founders-counted-twice.md)
+- [One lost host during a pause has all other ranks killed](cut-in-a-pause-kills-the-stopped.md)
 - [A cut of 4.6 s gave `no_keeper`](everything-02-short-cut-gives-no-keeper.md)
+- [A healthy hub was lost, and its links were called dead](full-hub-is-lost.md)
 - [A slow connection lost half of a committed result](gates-01-slow-ssh-loses-result.md)
+- [A login that hung stalled the job for good](hung-login-stalls-the-job.md)
 - [A late founder began its copy of the log with the wrong roster](late-founder-began-its-log-wrongly.md)
 - [A majority that is always heard just too late hangs every receive](late-majority-hangs.md)
 - [A job that had lost every rank began again](launcher-03-job-starts-afresh.md)
@@ -631,6 +716,8 @@ names, so search the whole page too.
 - [A long timeout slowed repair, and broke its peers' promises](new-long-timeouts-slowed-repair.md)
 - [Many cancels that lost stalled their receiver](new-lost-cancels-stall.md)
 - [A rank that the others had lost revoked their fresh channels](new-lost-rank-revokes.md)
+- [A job that printed steadily lost lines with one host](output-04-steady-output-has-one-copy.md)
+- [An empty file counted as lost output](output-14-empty-file-counts-as-lost.md)
 - [A busy peer was lost to a short silence](paths-01-silence-without-a-fault.md)
 - [Long paths gave errors late, and lost peers that had a detour](paths-02-long-paths.md)
 - [Ranks with few sockets lost peers that had a route](paths-03-searches-with-few-sockets.md)
@@ -638,11 +725,17 @@ names, so search the whole page too.
 - [Errors are still late on a slow link that drops large packets](paths-07-slow-link-among-three.md)
 - [A tile hangs on a long path that drops or damages large packets](paths-08-tiles-hung-on-long-paths.md)
 - [Two hiccups a few seconds apart lose a peer on a long path](paths-09-two-hiccups-on-a-long-path.md)
+- [A rank that came back late from a planned departure undid finished work](pool-late-successor-undid-work.md)
+- [Each move used up a port, or took that of another rank](pool-moves-used-up-the-ports.md)
+- [A job that had just grown could not outlive its first host](pool-new-hosts-got-their-votes-late.md)
+- [The racks of a hosts table were misread in silence](pool-racks-of-a-table-were-misread.md)
+- [A clock that was a minute behind cut another host's drain short](pool-slow-clock-cut-a-drain-short.md)
 - [A job on fewer ranks dropped parts in silence](public-03-fewer-ranks-drop-parts.md)
 - [A sender lost a healthy receiver behind its own queue](queues-01-answers-behind-a-senders-queue.md)
 - [A stopped peer was lost late behind a queue within the limit](queues-02-late-loss-within-the-limit.md)
 - [A stall that was over made a later stop show after up to 14 s](queues-03-old-stall-hides-a-stop.md)
 - [Ranks that had lost their variables each ran as a job of one](ranks-without-a-size-ran-alone.md)
+- [A first host that rebooted before its network founded a second job, which ended the first](rebooted-first-host-ends-the-job.md)
 - [One dead link kept a job of 12 ranks a host from starting](record-01-go-betweens-by-host.md)
 - [A dead link lost the peer on a long path](record-02-long-paths.md)
 - [No padded trial from a round trip of 40 ms, or with two ranks](record-03-padding-on-long-paths.md)
@@ -650,13 +743,16 @@ names, so search the whole page too.
 - [Padded trials passed a link that dropped the largest packets](record-10-large-mtu.md)
 - [Ranks with few sockets took no detour](record-R26-few-sockets.md)
 - [Refuted: a recorded connection could be played again](record-R51-replayed-handshakes.md)
+- [Records waited for half a minute at a hub whose link was full](records-starve-at-a-full-hub.md)
 - [A connection that dies in an outage fails late](sites-16-connection-dies-in-outage.md)
 - [`landfall_close` from another language lost sends in silence](status-close-from-another-language-was-silent.md)
+- [Under systemd or `timeout`, a host's notice did not drain it](stopped-service-skips-the-drain.md)
 - [A slow page of one block stalled all relays](store-12-slow-page-stalls-relays.md)
 - [A first host that booted before its network founded a second job](takeover-03-first-host-founds-a-second-job.md)
 - [Two short cuts, 1.2 s apart, lose the sender of a tile](two-cuts-a-second-apart-lose-a-tile.md)
 - [A slow rank was lost while its records were crossing](verdict-01-acknowledgements-behind-records.md)
 - [A hiccup lost a slow or distant peer in the middle of its repair](verdict-02-repair-cut-short.md)
+- [A lost host counted against the next election](waiting-restart-gives-a-dead-agent-a-vote.md)
 
 ## Threads, buffers and memory
 
@@ -682,16 +778,23 @@ names, so search the whole page too.
 - [A callback's tasks never ran once every worker was in block_on](graphs-04-left-tasks.md)
 - [A SendNode's delivered send held drains until a worker was free](graphs-08-send-node-holds-drains.md)
 - [A bad buffer crashes a program that has just reset SIGSEGV (open)](known-default-action-meets-bad-buffer.md)
+- [SIGTERM to half of the hosts left the job with no supervisor](leavers-resign-too-early.md)
 - [Assigning a `Function` one that its own captures hold used freed memory](new-function-assigned-from-its-capture.md)
 - [An idle peer cost over a kilobyte](new-idle-memory.md)
 - [`~ThreadPool` let idle workers go while a job still waited for another](new-pool-ends-early.md)
 - [A strided or two-dimensional container was taken for contiguous elements](new-strided-buffer.md)
+- [Hosts that were gone for good loaded the supervisor for the rest of the job](pool-gone-hosts-flooded-the-ledger.md)
 - [A host whose rank was left out was never used again](pool-host-is-never-used-after-its-rank-was-left-out.md)
+- [A job of one rank got no notice](pool-job-of-one-got-no-notice.md)
+- [`--detach` gave all ranks the first host's rack and interface](pool-one-hosts-variables-reached-all.md)
 - [A null buffer let later messages into the wrong receives](public-01-null-buffer-shifts.md)
 - [SIGTERM to all processes kept ranks from saving](public-12-sigterm-ends-the-keeper.md)
 - [R63: a record waited for a thread's start for each slow buffer](record-R63-a-thread-for-each-slow-buffer.md)
 - [A forked child damaged a part](saves-03-fork-damages-a-part.md)
 - [A shard that waited for a core never got a turn](shards-02-recalled-before-each-turn.md)
+- [Each rank got SIGTERM two or three times](sigterm-comes-twice.md)
+- [A crash with a core dump cost a healthy host](slow-core-dump-costs-the-host.md)
+- [An interpreter's code and option values were taken for its script](spawned-python-workers-are-refused.md)
 - [The urgent readers inherited a background worker's class](urgent-readers-in-the-background.md)
 - [A slow page in an urgent send stopped the engine](urgent-slow-page-stops-the-engine.md)
 
@@ -740,8 +843,11 @@ names, so search the whole page too.
 - [One failed tile to self failed every operation with self, and the next message slipped](new-tile-to-self-fails-others.md)
 - [A peer's tiles starved behind a debt for tiles that never moved](new-tiles-starve-behind-a-debt.md)
 - [The tasks of a C callback outlived its completion](openmp-c-callbacks-arguments.md)
+- [A drain killed a rank that was flushing its last lines](output-17-drain-kills-a-rank-that-flushes.md)
 - [Short records sometimes never overflowed a capped flow](overflow-never-began.md)
 - [A readmission could leave an operation waiting for ever](paths-04-readmissions-that-hung.md)
+- [`landfall drain` failed at once if it began in a hiccup](pool-drain-failed-in-a-hiccup.md)
+- [A drain gave 0 with a rank still on that machine](pool-drain-left-a-rank-on-the-machine.md)
 - [`on_room` spun at the limit on operations](public-11-on-room-spins.md)
 - [A rank could not reach its own host once the first card had gone](record-07-own-host.md)
 - [R1: a successful send that was not received](record-R01-a-send-that-was-not-received.md)
@@ -750,6 +856,7 @@ names, so search the whole page too.
 - [Half a million cancels made one long turn](record-R60-cancels-make-a-long-turn.md)
 - [`HeavyWakeUps` did not end in 560 s](record-R61-a-million-ping-pongs.md)
 - [`no_stall` let a tile wait for almost 20 s, and skipped the services](record-R68-a-stall-across-a-faults-end.md)
+- [`released` said `cancelled` for a block that was withdrawn as usual](released-says-cancelled.md)
 - [A full early budget went unnoticed while a transfer waited for its handle](runtimes-06-swap-in-place.md)
 - [A send passed an earlier one just after shards were merged](shards-01-send-passed-a-stray.md)
 - [A cancel of a post that had failed shifted later messages](solvers-01-cancel-after-a-refusal.md)
@@ -761,6 +868,7 @@ names, so search the whole page too.
 - [Tasks of a plug-in's callbacks read freed captures](teams-02-plugin-captures.md)
 - [Parked sends behind a synchronous one never got room](teams-09-behind-a-synchronous-send.md)
 - [A part that was made again with `prepare --only` was refused](upgrades-06-part-prepared-again.md)
+- [An urgent message slipped into a cancelled receive](urgent-copy-passes-a-cancel.md)
 - [An urgent receive was confirmed and never called back](urgent-reader-declines-the-engines-job.md)
 
 ## Other
@@ -773,9 +881,16 @@ names, so search the whole page too.
 - [Slow, stale and local names kept a job from starting](156-names.md)
 - [C's options did not override the environment](159-c-options-override.md)
 - [A firewall's resets passed for a crash](R29-resets-pass-for-a-crash.md)
+- [`attach` believed another user's files](attach-believes-another-user.md)
+- [A new job with both levels did not start if one host lacked the mount](both-levels-need-every-mount.md)
+- [Commands hid the cause](commands-06-causes-are-hidden.md)
+- [Ranks that left with 0 did not count against `--min-ranks`](early-leavers-pass-min-ranks.md)
 - [Eight fresh schedules with shards failed](eight-schedules-with-shards.md)
 - [A failure that `main` returns past its node becomes 79 (open)](endings-11-return-3-becomes-79.md)
+- [A start that failed for a moment was taken as final](failed-start-is-final.md)
+- [A host that could not run a supervisor won every election](failed-supervisor-wins-every-election.md)
 - [A first host that had rebooted founded a second job](first-host-founds-a-second-job.md)
+- [After a takeover, the first host is called thousands of times a second](first-host-is-called-without-a-pause.md)
 - [Five regressions from the adapters' last fixes](frames-five-regressions.md)
 - [An idle peer passed a kilobyte again](idle-peer-passes-a-kilobyte-again.md)
 - [An `operator new` that calls no handler makes a shortage fatal (open)](known-new-without-a-handler.md)
@@ -787,7 +902,12 @@ names, so search the whole page too.
 - [`on_room` crashed once the node had been freed](new-room-after-the-node-is-freed.md)
 - [`--mtu` under 1280 never started](new-small-mtu.md)
 - [On NFSv3, a waiting process never saw a file](nfsv3-misses-a-file.md)
+- [The first fix for crashes behind a pipe missed five forms, and failed one sound job](notes-miss-a-crash.md)
+- [One killed supervisor and an outage ended the job](one-killed-supervisor-and-an-outage-end-the-job.md)
 - [A lone rank's second program never ran](operator-04-lone-rank-skips-a-program.md)
+- [Output was never synced](output-03-output-is-never-synced.md)
+- [A requeue wiped the output so far](output-10-requeue-wipes-the-output.md)
+- [A pause at the end failed a job whose ranks all returned 0](pause-at-the-end-gives-79.md)
 - [A dropped `Pending` still hid three kinds of failure](programs-05-dropped-pending-hides-failures.md)
 - [ThreadSanitizer reported races in a correct program with shards or urgent channels](sanitizer-misses-shards-and-the-urgent-lane.md)
 - [A shard's call could wait for the next tick](shard-calls-a-dozing-node.md)
@@ -797,5 +917,6 @@ names, so search the whole page too.
 - [A job stayed slower after its first recovery](slower-after-a-recovery.md)
 - [A request released its handle before the wait](solvers-05-request-frees-handle.md)
 - [A gap in the log was never mended, and was written into](standby-06-gaps-in-the-log.md)
+- [A takeover needed every host's name, and commands gave up on a slow name server](takeover-needs-names.md)
 - [Three interfaces whose plain use could give a wrong answer](unsafe-defaults.md)
 - [A merged backup gave an older step, although a draft showed a later one](upgrades-03-draft-beside-an-older-backup.md)
