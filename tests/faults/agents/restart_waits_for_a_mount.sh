@@ -5,7 +5,7 @@ source "$(dirname "$0")/../harness/ssh.sh"
 on_a_pool <<'END'
 make_pool(3, listed=3)
 sh("mkdir -p mount/run; ln -s ../../hurry mount/run/hurry")
-job = launch(f"env -C mount/run LANDFALL_PEER_TIMEOUT=15 landfall run --hosts {folder}/hosts --restart --max-restarts 1 -- {BOTH_LEVELS}")
+job = launch(f"env -C mount/run landfall run --hosts {folder}/hosts --restart --max-restarts 1 -- {BOTH_LEVELS}")
 expect_work_on(range(3))
 refuse_logins(2)
 os.kill(agent_of(2), signal.SIGKILL)

@@ -60,7 +60,8 @@ std::vector<Rank> Pool::look(LaunchLog& log, const Roll& roll) {
       !is_any_leaving(scene))
     state_.is_closing = !was_closing;
   std::vector<Rank> come = tend_successors(scene);
-  if (scene.job() == nullptr) return come;
+  // If the last successor has just failed, the next look must close the job before its rank leaves.
+  if (scene.job() == nullptr || (cause == nullptr && cause_to_close(scene) != nullptr)) return come;
   plan_departures(scene);
   if (state_.is_closing && !was_closing) {
     state_.is_closing = !is_any_leaving(scene);  // The keeper may have applied the earlier plan.
