@@ -163,7 +163,7 @@ void Pool::add(const PoolRequest& request, const std::vector<HostSlot>& slots, c
     if (ranks_.is_draining(host)) refuse("{} is being drained", host);
     // A bare name stands for the host as the job has it.
     const auto given = std::ranges::count(slots, host, &HostSlot::host);
-    if (const auto known = ranks_.count_slots_on(host); given > 1 && known > 0 && given != known)
+    if (const auto known = given > 1 ? ranks_.count_slots_on(host) : 0; known > 0 && given != known)
       refuse("the job has {} with slots={}, and that cannot change", host, known);
   }
   if (!request.knows_its_rack) ranks_.take_racks(slots);

@@ -206,7 +206,10 @@ std::ptrdiff_t RemoteRanks::count_slots_on(const std::string& host) {
   for (const State& rank : ranks_) count += rank.has_berth && is_there(rank.berth) ? 1 : 0;
   for (const auto& [rank, successor] : successors_) count += is_there(successor.berth) ? 1 : 0;
   const auto absence = spares_.absences().find(host);
-  return count + (absence == spares_.absences().end() ? 0 : std::ssize(absence->second.berths));
+  if (absence != spares_.absences().end()) count += std::ssize(absence->second.berths);
+  // With -n, the job may use fewer than the hosts file gives.
+  const std::vector<HostSlot> listed = parse_hosts(agents_.setup().hosts, "the job's hosts");
+  return count == 0 ? 0 : std::max(count, std::ranges::count(listed, host, &HostSlot::host));
 }
 
 void RemoteRanks::forget_problem(const std::string& host) {

@@ -186,7 +186,11 @@ void Supervisor::handle_exit(Ending end) {
   live_.erase(end.rank);
   if (end.exit.ok()) return;
   if (end.cause != Cause::launcher && ++failures_ <= failures_named) say(end.describe());
-  if (phase_ == Phase::running && !is_under_slurm_) escalate();
+  if (phase_ != Phase::running || is_under_slurm_) return;
+  // The others have no failure to report. They stand at their last save, and any further step would
+  // be lost.
+  const bool is_closing = pool_ != nullptr && pool_->is_closing();
+  end.cause == Cause::drained && !is_closing ? interrupt(SIGTERM) : escalate();
 }
 
 }  // namespace landfall::launch
