@@ -13,4 +13,16 @@ message, the fixes up to there add the test of one flag, and one load for each m
 Cells have the median and the range. In the short series the host withheld more CPU from the new code, and 46 core-seconds in its worst run.
 That series suggested a loss of 5% on `fat`, and the longer one does not bear it out.
 
+The fixes for [a hub whose link is full](a-hub-whose-link-is-full.md) came later, and change the message path. They were timed in the same way,
+four runs each, while the host withheld 3 to 16 core-seconds in a run of 13 s. All ranges overlap. `seismic-8x4` and `rate` may be a little worse,
+and need a quieter host.
+
+| Case | d65e4846 | bdb96183 |
+|---|---|---|
+| `graph --case incast-7`, s | 1.36 (1.33 to 1.37) | 1.33 (1.32 to 1.34) |
+| `graph --case ranked-fan-out-flows`, s | 0.81 (0.76 to 0.91) | 0.84 (0.73 to 0.90) |
+| `graph --case seismic-8x4`, s | 2.39 (2.27 to 2.41) | 2.42 (2.41 to 2.44) |
+| `rate --case 50k-8-threads`, k messages/s | 843 (791 to 853) | 800 (769 to 840) |
+| `fat --case 50us`, k records/s | 440 (427 to 465) | 421 (386 to 517) |
+
 A `call` takes about a quarter longer: see [its entry](bugs/reply-to-an-earlier-life.md). Each other fix's cost is in its own entry.

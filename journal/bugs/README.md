@@ -195,6 +195,7 @@ names, so search the whole page too.
 - [A backup resumed from a branch that the user had abandoned](abandoned-branch-beats-the-last-backup.md)
 - [In C, a block beside a larger pin was saved as the whole pin](c-pin-overrides-its-block.md)
 - [In C, a save's `released` could run after its context had been freed](c-released-outlives-its-context.md)
+- [A job that was failing for a notice took steps after its last save](commands-08-steps-after-the-last-save.md)
 - [A job waited 30 s for copies that its folder had too](copies-in-the-folder-hold-up-the-job.md)
 - [A save that fails deletes a backup's lone draft (open)](drafts-01-failed-save-deletes-a-lone-draft.md)
 - [In a job of three, one drain made all saves wait for a hung folder](drain-of-a-third-waits-for-the-folder.md)
@@ -549,6 +550,7 @@ names, so search the whole page too.
 - [A hiccup at a stage's deadline, or an old log, fails a join (open)](blames-02-faults-at-a-joins-deadline.md)
 - [The new limit on joins held up urgent and healthy gets](blocks-01-join-limit-holds-gets.md)
 - [A working folder behind a link was not found on the hosts](commands-05-working-folder-behind-a-link.md)
+- [`add` refused a host's own line of the hosts file](commands-07-add-refuses-the-hosts-own-line.md)
 - [A `std::new_handler` that was set after `join` made a shortage fatal](core-14-later-new-handler.md)
 - [A newcomer that died in `join` keeps its rank from the spares](dead-newcomer-keeps-a-rank-from-spares.md)
 - [An empty folder meant both not begun and finished](empty-folder-meant-two-things.md)
@@ -656,6 +658,7 @@ names, so search the whole page too.
 - [Ranks that leave without a close make the rest a minority](early-leavers-stop-the-rest.md)
 - [`exit(0)` dropped the news that a receive's source had left](exit-drops-a-queued-peer-left.md)
 - [A failed receive without a callback gave status 0](failed-receive-goes-unheard.md)
+- [A rank left before the job had decided to close](failed-successor-lets-its-rank-leave-unclosed.md)
 - [A program that crashed behind `| tee` gave status 0](failure-behind-a-pipe-gives-0.md)
 - [A closing rank kept the last departures to itself](last-departure-not-passed-on.md)
 - [A peer's status hid that of the rank that had failed](launcher-22-peer-hides-the-status.md)
@@ -698,6 +701,7 @@ names, so search the whole page too.
 - [A late first host caused a storm of dials](158-late-host-storm.md)
 - [One long-lived receive silenced `warn_after`](161-warn-after.md)
 - [Short pauses around a cut let the smaller side go on](blames-01-pauses-turn-the-blame.md)
+- [29 s without the supervisor's port ended the job](closed-port-ends-the-job.md)
 - [Founders counted for both sides of a cut](copies-01-founders-counted-twice.md)
 - [One lost host during a pause has all other ranks killed](cut-in-a-pause-kills-the-stopped.md)
 - [A cut of 4.6 s gave `no_keeper`](everything-02-short-cut-gives-no-keeper.md)
