@@ -169,6 +169,13 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 
 [The index of bugs](bugs/README.md) has an entry for each. After you add one, run `scripts/index-bugs`.
 
+## The fixes after 0.6
+
+- [The output outlives the checkpoint](output-outlives-the-checkpoint.md), [the status](the-status.md), and [traps that stay](traps-that-stay.md)
+- [A resume is the same run](a-resume-is-the-same-run.md), [the last copies](the-last-copies.md), and [a late rank asks for a save](a-late-rank-asks-for-a-save.md)
+- [Only proof ends an agent](only-proof-ends-an-agent.md), [founding a job](founding-a-job.md), and [the launcher in the simulator](the-launcher-in-the-simulator.md)
+- [Their checks, open finds and leads](checks-of-the-first-bug-fixes.md), and [their cost](cost-of-the-first-bug-fixes.md)
+
 ## The work for 0.6
 
 - [What a run may save over](what-a-run-may-save-over.md)

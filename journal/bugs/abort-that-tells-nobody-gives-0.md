@@ -8,5 +8,8 @@ was aborted with the command of 0.6, whose entry then broke that job's keeper, s
 **Fix.** It first calls a few ranks. If none answers and something foreign does, it writes nothing and says so. Afterwards it fails if a rank
 may still run, unless a keeper or launcher goes on trying.
 
+The first form of this fix looked for the keeper's file in a way that throws if the launcher has removed the folder by then. That failed
+`guide/troubleshooting` once, and has no test of its own.
+
 **Tests.** `keeper/abort_that_reaches_nobody_gives_0` and `keeper/abort_of_an_older_release_breaks_its_log` failed before. The second needs
 the command of an earlier release.
