@@ -19,5 +19,9 @@ during an outage. Taking each restart for drainable would delay it by 25 s.
 
 **Test.** `pool/notice_finds_a_new_rank`, with a job for each window.
 
+**It came back** with the table of berths, in one run of CI. Agents then heard of a move only once the successor was adopted, which raced with the
+signal in a job that was under a second old. They are asked again as a successor starts. The test's third job, which drains at its first step, failed 6 of 6
+runs before that, and none of 12 afterwards.
+
 **Also.** A supervisor that took over read its timeouts from its own host's environment, and now gets the launcher's.
 `pool/detached_job_saves_for_a_missing_host` no longer sets them on each host.

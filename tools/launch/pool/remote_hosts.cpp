@@ -327,6 +327,10 @@ bool RemoteRanks::start_successor(Rank rank) {
                .is_successor = true};
   Host& host = hosts_[spare->place];
   if (host.running.empty()) host.label = fmt::format("[{}] ", rank);
+  // Any news of berths has the agents say whether the job heeds notices. The spare's must know that
+  // before the rank is there, and they would otherwise look only once a second.
+  if (!is_drainable_)
+    agents_.send_to_all({.kind = Kind::berths, .text = wire::pack(decltype(relisted_){})});
   try {
     agents_.summon(spare->place, Tries::hiccup);
     send_start(rank, successor);
