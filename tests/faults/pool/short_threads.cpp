@@ -30,6 +30,7 @@ int main(int count, char**) {
     block_on<Restored>([&](auto then) { checkpoints.restore(view, {}, std::move(then)); });
     for (std::uint64_t step = 0;; ++step) {
       std::vector<std::jthread> threads;
+      threads.reserve(3);
       for (int each = 0; each < (node.rank() == 1 ? 3 : 1); ++each) {
         threads.emplace_back([&] {
           for (int round = 0; round < rounds; ++round) run_task(node);
