@@ -46,7 +46,9 @@ Clock::duration Arbiter::longest_peer_timeout() const {
   return longest_ms * 1ms;
 }
 
-Clock::duration Arbiter::longest_hiccup() const { return longest_peer_timeout() * 6 / 5 + 1500ms; }
+Clock::duration Arbiter::longest_hiccup() const {
+  return wire::time_to_return(longest_peer_timeout());
+}
 
 /// On a long path, a rank may spend the time of two calls between one report and the next.
 bool Arbiter::is_heard(Rank rank, Clock::time_point now) const {
@@ -111,19 +113,22 @@ void Arbiter::note_return(Rank rank, Clock::time_point now) {
 }
 
 /// The same, by the ranks' own word, since a keeper that an outage has brought in saw no silence.
-/// Those that are still missing then have a hiccup's time from its end.
+/// A short one breaks no session. Those that are still missing have a hiccup's time from its end.
 void Arbiter::note_outage(Clock::time_point now) {
   if (outage_in_view_ == job_.view().number) return;
   const RankSet& holders = held_since(job_.changes());
   const std::size_t count = holders.count_shared(holders);
+  std::size_t heard = 0;
   std::size_t victims = 0;
   for (Rank rank = 0; rank < job_.size(); ++rank) {
     const wire::ViewReport& report = reporters_[rank].report;
-    if (is_heard(rank, now) && report.view == job_.view().number &&
-        2 * report.broken.count_shared(holders) > count)
+    if (!is_heard(rank, now)) continue;
+    ++heard;
+    if (report.view == job_.view().number &&
+        (report.has_missed_most || 2 * report.broken.count_shared(holders) > count))
       ++victims;
   }
-  if (2 * victims <= count) return;
+  if (2 * heard < count || 2 * victims <= heard) return;
   outage_in_view_ = job_.view().number;
   awaits_returns_until_ = std::max(awaits_returns_until_, now + longest_hiccup());
 }
@@ -152,6 +157,11 @@ void Arbiter::take(const wire::Member& sender, wire::ViewReport report, Clock::t
   }
   if (gaps_[sender.rank].note(std::exchange(report.unreachable, {}), now)) dispute_.note_change();
   if (report.is_over) ended_view_ = std::max(ended_view_, report.view);
+  // The answer to this report lets the program work on, so a plan that comes later is too late.
+  if (std::optional<wire::Commit>& commit = report.commit;
+      commit && job_.has_committed(commit->view, commit->number) &&
+      job_.changes_allowed_by(*commit).empty())
+    commit->leaving.reset();
   const bool still_waits = is_heard(sender.rank, now) && is_waiting(reporter.report);
   reporter = {sender.life, now, std::move(report), still_waits ? reporter.waits_since : now};
 }

@@ -15,14 +15,19 @@ bool LastCopies::is_of_the_last(const wire::KeptCopies& copies) const {
 
 void LastCopies::take(const wire::Member& sender, wire::ViewReport& report, Clock::time_point now) {
   Holder& holder = holders_[sender.rank];
-  holder = {sender.life, now, std::exchange(report.copies, {}).value_or(wire::KeptCopies{})};
+  const Clock::duration timeout = std::chrono::milliseconds(report.peer_timeout_ms);
+  first_report_at_ = first_report_at_.value_or(now);
+  if (now - holder.heard_at.value_or(*first_report_at_) >= longest_silence)
+    holder.counts_from = now + wire::time_to_return(timeout);
+  holder.life = sender.life;
+  holder.heard_at = now;
+  holder.copies = std::exchange(report.copies, {}).value_or(wire::KeptCopies{});
   if (report.is_over) ended_view_ = std::max(ended_view_, report.view);
   if (!is_of_the_last(holder.copies)) return;
   // Not every rank may have heard that the folder has them.
   if (!is_of_the_last(known_) || holder.copies.all_parts == 0)
     known_ = {holder.copies.view, holder.copies.number, holder.copies.all_parts};
-  longest_timeout_ = std::max<Clock::duration>(longest_timeout_,
-                                               std::chrono::milliseconds(report.peer_timeout_ms));
+  longest_timeout_ = std::max(longest_timeout_, timeout);
 }
 
 bool LastCopies::misses_a_part(Clock::time_point now, const Roster& going) const {
@@ -33,7 +38,8 @@ bool LastCopies::misses_a_part(Clock::time_point now, const Roster& going) const
   for (Rank rank = 0; rank < job_.size(); ++rank) {
     const Holder& holder = holders_[rank];
     if (job_.holds({.life = holder.life, .rank = rank}) && !left_out.contains(rank) &&
-        now - holder.heard_at < longest_silence && is_of_the_last(holder.copies))
+        holder.heard_at > now - longest_silence && now >= holder.counts_from &&
+        is_of_the_last(holder.copies))
       kept.insert(holder.copies.parts.begin(), holder.copies.parts.end());
   }
   return kept.size() < known_.all_parts;

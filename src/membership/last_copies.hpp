@@ -34,7 +34,10 @@ class LastCopies {
  private:
   struct Holder {
     std::uint64_t life = 0;
-    Clock::time_point heard_at{};
+    std::optional<Clock::time_point> heard_at{};
+    /// Of partners that a fault has silenced, the first to return is only the quicker. So its
+    /// copies count only once the other has had time too.
+    Clock::time_point counts_from{};
     wire::KeptCopies copies{};
   };
 
@@ -46,6 +49,7 @@ class LastCopies {
   wire::KeptCopies known_;
   std::uint64_t ended_view_ = 0;  ///< The last that a rank has reported as over.
   Clock::duration longest_timeout_{};
+  std::optional<Clock::time_point> first_report_at_;
   Clock::time_point due_since_{};
   std::optional<Clock::time_point> last_due_at_;
 };

@@ -214,6 +214,7 @@ void Engine::handle_findings(const FailureDetector::Findings& findings) {
   for (const Rank rank : findings.suspicion_changed) {
     Peer& peer = peers_[rank];
     peer.suspected_since = peer.is_suspected() ? never : now() - config_.suspect_after();
+    if (!peer.is_suspected()) views_.handle_return(rank);
     watchlist_.attend(rank);
     connector_.set_suspected(rank, peer.is_suspected());
     messaging_.handle_suspicion(peer);

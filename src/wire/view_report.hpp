@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -14,6 +15,12 @@
 namespace landfall::wire {
 
 using HostAddress = decltype(Endpoint::address);
+
+/// A silence of this length is no hiccup. Ranks that are missing when others have come back from a
+/// fault get as long again.
+constexpr Clock::duration time_to_return(Clock::duration peer_timeout) {
+  return peer_timeout * 6 / 5 + std::chrono::milliseconds(1500);
+}
 
 /// What the keeper says to every rank of a job alike.
 struct KeepersWord {
@@ -101,13 +108,15 @@ struct ViewReport {
   std::uint64_t answered_round = 0;
   std::optional<Acknowledgement> acknowledgement{};
   std::optional<KeptCopies> copies{};  ///< Only between views.
+  /// Most holders have been silent to it within `time_to_return`. Only between views.
+  bool has_missed_most = false;
 
   bool operator==(const ViewReport&) const = default;
   static auto fields(auto& m) {
     return std::tie(m.changes, m.view, m.is_over, m.is_ready, m.peer_timeout_ms, m.unreachable,
                     m.closed, m.broken, m.commit, m.keeper, m.term, m.is_settling, m.call_ms,
                     m.uses_views, m.knows_a_sure_keeper, m.knows_more, m.backed, m.answered_round,
-                    m.acknowledgement, m.copies);
+                    m.acknowledgement, m.copies, m.has_missed_most);
   }
 };
 

@@ -38,6 +38,7 @@ class Keepers : public testing::Test {
     bool has_every_verdict = true;
     Ranks broken{};
     std::optional<wire::KeptCopies> copies{};
+    bool has_missed_most = false;
   };
 
   /// With the first `entries` of the first keeper's log.
@@ -108,6 +109,7 @@ class Keepers : public testing::Test {
     report.closed = RankSet(member.closed);
     report.broken = RankSet(member.broken);
     report.copies = member.copies;
+    report.has_missed_most = member.has_missed_most;
     std::erase_if(member.unreachable,
                   [&](Rank each) { return !member.follower.job().is_held(each); });
     report.unreachable = RankSet(member.unreachable);

@@ -75,6 +75,19 @@ TEST_F(LateRanks, WithTheLastCopiesGetTheirWholeTimeAfterAnOutage) {
   EXPECT_THAT(retired_by(keeper), IsEmpty());
 }
 
+TEST_F(LateRanks, WithTheLastCopiesGetAHiccupsTimeFromTheirPartnersReturn) {
+  for (const bool is_new : {false, true}) {
+    members.clear(), all.clear(), desks.clear();
+    Desk& first = start_saving_job();
+    Desk& keeper = is_new ? start_keeper() : first;
+    run(keeper, lose({1, 4}), 15s);
+    run(keeper, lose({4}), 8s);
+    EXPECT_THAT(retired_by(keeper), IsEmpty());
+    run(keeper, lose({4}), 1s);
+    EXPECT_THAT(retired_by(keeper), ElementsAre(4));
+  }
+}
+
 TEST_F(LateRanks, WithTheLastCopiesAreSparedByANewKeeper) {
   start_saving_job();
   Desk& second = start_keeper();
@@ -85,6 +98,16 @@ TEST_F(LateRanks, WithTheLastCopiesAreSparedByANewKeeper) {
 TEST_F(LateRanks, GetAHiccupsTimeFromAKeeperThatAnOutageHasBroughtIn) {
   start_job(6);
   for (const Rank rank : all) members[rank].broken = all;
+  Desk& second = start_keeper();
+  run(second, lose({1}), 8s);
+  EXPECT_THAT(retired_by(second), IsEmpty());
+  run(second, lose({1}), 2s);
+  EXPECT_THAT(retired_by(second), ElementsAre(1));
+}
+
+TEST_F(LateRanks, GetAHiccupsTimeAfterAnOutageThatBrokeNoSession) {
+  start_job(6);
+  for (const Rank rank : all) members[rank].has_missed_most = true;
   Desk& second = start_keeper();
   run(second, lose({1}), 8s);
   EXPECT_THAT(retired_by(second), IsEmpty());

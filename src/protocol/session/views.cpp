@@ -43,6 +43,7 @@ void Views::enter(std::uint64_t number, std::span<const wire::Member> holders) {
   is_over_ = false;
   broken_lives_.clear();
   departing_lives_.clear();
+  returned_at_.clear();
   for (const wire::Member& holder : holders) {
     if (context_.peers.look_at(holder.rank).is_out_of_view != holder.is_vacancy()) {
       context_.peer(holder.rank).is_out_of_view = holder.is_vacancy();
@@ -161,6 +162,19 @@ void Views::list_the_missing(std::span<const wire::Member> holders, bool is_aski
     if (!holder.is_vacancy() && broken_lives_.contains(holder.life))
       report.broken.insert(holder.rank);
   }
+  report.has_missed_most = has_missed_most_of(holders);
+}
+
+bool Views::has_missed_most_of(std::span<const wire::Member> holders) const {
+  const Duration lately = wire::time_to_return(context_.config.peer_timeout);
+  int missed_over_heard = 0;
+  for (const wire::Member& holder : holders) {
+    if (holder.is_vacancy()) continue;
+    const auto back = returned_at_.find(holder.rank);
+    const bool is_back = back != returned_at_.end() && context_.now() - back->second < lately;
+    missed_over_heard += is_back || context_.peers.look_at(holder.rank).is_suspected() ? 1 : -1;
+  }
+  return missed_over_heard > 0;
 }
 
 bool Views::has_lost(const wire::Member& holder) const {

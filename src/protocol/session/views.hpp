@@ -65,6 +65,10 @@ class Views {
   void handle_loss(const Peer& peer, bool was_live);
   void handle_restart(Peer& peer);
   void handle_readmission() { tell_of_change(); }
+  /// The peer is no longer suspected.
+  void handle_return(Rank rank) {
+    if (are_used()) returned_at_[rank] = context_.now();
+  }
   void handle_revocation(ChannelId channel);
 
   [[nodiscard]] bool has_work() const { return !due_end_.empty(); }
@@ -81,6 +85,7 @@ class Views {
   void end_soon(std::string why);
   void list_the_missing(std::span<const wire::Member> holders, bool is_asking,
                         wire::ViewReport& report);
+  [[nodiscard]] bool has_missed_most_of(std::span<const wire::Member> holders) const;
   [[nodiscard]] bool has_every_verdict(std::span<const wire::Member> holders,
                                        const wire::ViewReport& report) const;
   /// Returns whether the session with `holder` is all that the next view needs.
@@ -105,6 +110,7 @@ class Views {
   /// The processes with which a session has failed since the present view began.
   absl::flat_hash_set<std::uint64_t> broken_lives_;
   absl::flat_hash_set<std::uint64_t> departing_lives_;
+  absl::flat_hash_map<Rank, Time> returned_at_;
   absl::flat_hash_map<Rank, Newcomer> newcomers_;
   wire::RankSet joiners_;
 };

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "tests/known_issues/known_issue.hpp"
 #include "tests/sim/launcher/job/schedule.hpp"
 
 namespace landfall::sim::launcher {
@@ -49,19 +48,17 @@ TEST(ALaunchedJob, CallsItsFirstHostOnlyNowAndThen) {
 
 /// The plan falls due just after a commit, which the keeper still has in a member's last report.
 TEST(ALaunchedJob, UndoesNoStepForAHostThatReturnsJustAfterACommit) {
-  const test::KnownIssue issue("no_step_is_undone", test::KnownIssue::Shows::rarely);
   EXPECT_EQ(run_schedule({41, named("notices_to_half")}).violation, "");
 }
 
 /// The host has left during a handover, so the next supervisor still counts it as being drained.
 TEST(ALaunchedJob, KeepsTheNewAgentOfAHostThatHasLeft) {
-  const test::KnownIssue issue("agent.* ends with 143", test::KnownIssue::Shows::rarely);
   EXPECT_EQ(run_schedule({89, named("notices_to_half")}).violation, "");
 }
 
 TEST(ALaunchedJob, KeepsTheRanksOfAHostThatIsLateAfterAnOutage) {
-  const test::KnownIssue issue("no_needless_end: rank", test::KnownIssue::Shows::rarely);
-  EXPECT_EQ(run_schedule({20'004, named("outage")}).violation, "");
+  for (const std::uint64_t seed : {20'004, 20'024, 20'178})
+    EXPECT_EQ(run_schedule({seed, named("outage")}).violation, "") << seed;
 }
 
 /// It fails if the launcher learns anything from the real host, such as the time.

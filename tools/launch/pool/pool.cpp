@@ -100,7 +100,17 @@ bool Pool::force_drain(const std::string& host, const Scene& scene) {
   if (state_.drains.contains(id)) return false;
   drain(id, {host}, scene.now + time_to_drain_itself);
   state_.drains[id].is_forced = true;
+  for (const Place place : ranks_.places_of(host)) {
+    if (const std::uint64_t life = ranks_.life_of(place)) state_.drains[id].lives[place] = life;
+  }
   return true;
+}
+
+bool Pool::has_come_back(const std::string& host, const Drain& drain) const {
+  return std::ranges::any_of(ranks_.places_of(host), [&](Place place) {
+    const std::uint64_t life = ranks_.life_of(place);
+    return life != 0 && drain.lives.contains(place) && drain.lives.at(place) != life;
+  });
 }
 
 bool Pool::is_leaving(Rank rank, const Scene& scene) const {

@@ -63,11 +63,13 @@ class Pool {
     Calendar::time_point deadline{};
     bool is_forced = false;        ///< The host goes whatever the job does, as after SIGTERM.
     bool is_for_slowness = false;  ///< Then no rank leaves without a successor.
+    /// Of a forced one: the lives of the agents that it is about. Later ones have had no notice.
+    std::map<Place, std::uint64_t> lives{};
     /// The deadline by this host's wall clock, for the program.
     mutable std::optional<Plan::Deadline> announced{};
 
     static auto fields(auto& m) {
-      return std::tie(m.hosts, m.began, m.deadline, m.is_forced, m.is_for_slowness);
+      return std::tie(m.hosts, m.began, m.deadline, m.is_forced, m.is_for_slowness, m.lives);
     }
   };
 
@@ -155,6 +157,7 @@ class Pool {
   [[nodiscard]] const char* cause_to_close(const Scene& scene) const;
   /// For one that has had SIGTERM.
   void let_go(const std::string& host, const Scene& scene);
+  [[nodiscard]] bool has_come_back(const std::string& host, const Drain& drain) const;
   void find_leavers(Scene& scene);
   void tend_hosts(const Scene& scene);
   std::vector<Rank> tend_successors(const Scene& scene);

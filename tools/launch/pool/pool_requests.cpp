@@ -278,6 +278,9 @@ std::optional<PoolAnswer> Pool::judge(const Drain& drain, const Scene& scene) {
       return PoolAnswer{Outcome::failed, "its agent has gone, and its ranks have no other host"};
     const bool is_in_use = !ranks.empty() || has_a_successor || has_output;
     if (is_in_use && !is_in_vain && !is_late && !is_closed_) return std::nullopt;
+    if (!is_closed_ && !is_in_vain &&
+        std::ranges::any_of(drain.hosts, [&](auto& host) { return has_come_back(host, drain); }))
+      return PoolAnswer{Outcome::failed, "its agent has gone, and the host has a new one"};
     for (const std::string& host : drain.hosts) let_go(host, scene);
     if (ranks.empty()) return has_output ? lacks_a_copy : PoolAnswer{Outcome::done};
     if (is_closed_) return PoolAnswer{Outcome::failed, "the job ends"};
