@@ -3,10 +3,13 @@
 #include <atomic>
 
 #include "landfall/unawaited.hpp"
+#include "node/call_numbers.hpp"
 #include "node/inner_posts.hpp"
 
 namespace landfall {
 namespace {
+
+constinit CallNumbers<std::uint32_t, 2 * max_pending_operations> numbers;
 
 struct Half {
   Completion done{};
@@ -14,6 +17,11 @@ struct Half {
 };
 
 struct Halves {
+  Halves() = default;
+  Halves(const Halves&) = delete;
+  Halves& operator=(const Halves&) = delete;
+  ~Halves() { numbers.give_back(number); }
+
   /// The one that ends last reports for both.
   void end(Half& half, Completion done) {
     if (!done.ok()) half.unheard = keep_unheard(done.error);
@@ -26,6 +34,7 @@ struct Halves {
     answered = {};
   }
 
+  const std::uint32_t number = numbers.take();
   Callback finish;
   Half sent{};
   Half answered{};
@@ -42,9 +51,8 @@ Callback without_a_worker(F callback) {
 void call(const Channel& channel, Rank rank, Tag tag, ConstBuffer request, MutableBuffer answer,
           Callback callback) {
   if (!callback) throw Exception(ErrorCode::invalid_argument, "a call needs a callback");
-  static std::atomic<std::uint32_t> calls = 0;
-  const std::uint32_t number = calls++;
   const auto halves = std::make_shared<Halves>();
+  const std::uint32_t number = halves->number;
   halves->finish = detail::begin_call(channel, std::move(callback));
   // A request that went out in a later session than its receive would get a reply for nobody.
   const std::uint32_t session = detail::session_with(channel, rank);

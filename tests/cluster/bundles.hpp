@@ -77,7 +77,7 @@ class Bundles : public testing::Test {
       EXPECT_THAT(sends_.at(tag).wait(), Succeeded());
     }
     in_a_turn(nodes_[sender], [](protocol::Engine& engine) {
-      EXPECT_NE(engine.outbox().bundler().last_number(), 0);
+      EXPECT_TRUE(engine.outbox().bundler().has_bundled());
     });
   }
 

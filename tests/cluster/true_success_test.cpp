@@ -165,7 +165,7 @@ void outlive_receivers(Scenario& job, const Node& node, Path path) {
     job.await("fault", life);
   }
   in_a_turn(node, [path](protocol::Engine& engine) {
-    EXPECT_EQ(engine.outbox().bundler().last_number() != 0, path == Path::bundle);
+    EXPECT_EQ(engine.outbox().bundler().has_bundled(), path == Path::bundle);
   });
 }
 

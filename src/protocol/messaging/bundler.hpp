@@ -18,7 +18,7 @@ class Bundler {
   BundlePlace offer(Peer& peer, Operation& send);
   [[nodiscard]] bool empty() const { return bundles_.empty(); }
   [[nodiscard]] bool is_open() const { return open_ != nullptr; }
-  [[nodiscard]] std::uint32_t last_number() const { return last_number_; }
+  [[nodiscard]] bool has_bundled() const { return last_number_ != start_of_numbers; }
   /// Call it before the members' frames are written.
   void close();
 
@@ -51,7 +51,9 @@ class Bundler {
   absl::node_hash_map<std::uint64_t, Lent> bundles_;  ///< By number.
   List<Lent, &Lent::has_news> with_news_;
   Lent* open_ = nullptr;
-  std::uint32_t last_number_ = 0;
+  /// So that every test passes the wrap.
+  static constexpr std::uint32_t start_of_numbers = UINT32_MAX - 3;
+  std::uint32_t last_number_ = start_of_numbers;
 };
 
 }  // namespace landfall::protocol

@@ -142,8 +142,8 @@ class UrgentLane {
   };
   struct Destination {
     std::shared_ptr<Pipe> pipe;
-    std::uint32_t last_serial = 0;
-    std::uint32_t copies = 0;  ///< Pending sends that have had one.
+    std::uint32_t last_serial = UINT32_MAX - 20;  ///< So that every test passes the wrap.
+    std::uint32_t copies = 0;                     ///< Pending sends that have had one.
   };
   bool post_send(std::unique_ptr<Ticket> ticket, absl::FunctionRef<void()> enqueue, bool may_read);
   bool post_receive(std::unique_ptr<Ticket> ticket, absl::FunctionRef<void()> enqueue);

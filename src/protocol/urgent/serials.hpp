@@ -10,7 +10,12 @@ namespace landfall::protocol {
 class Serials {
  public:
   /// Its original has come, or its sender has cancelled it.
-  void note_original(std::uint32_t serial) { raise(too_old_, serial); }
+  void note_original(std::uint32_t serial) {
+    raise(too_old_, serial);
+    // A match that stayed here for a whole lap would pass for that of a later message.
+    std::uint32_t& place = matched_[serial % remembered];
+    if (is_later(serial - longest_memory, place)) place = 0;
+  }
   void note_match(std::uint32_t serial) {
     std::uint32_t& place = matched_[serial % remembered];
     if (is_too_old(place)) place = serial;
@@ -35,6 +40,7 @@ class Serials {
 
  private:
   static constexpr std::uint32_t remembered = 256;
+  static constexpr std::uint32_t longest_memory = 1 << 24;
 
   static bool is_later(std::uint32_t one, std::uint32_t other) {
     return static_cast<std::int32_t>(one - other) > 0;

@@ -202,6 +202,8 @@ bool Usher::concerns(const wire::Frame& message) const {
 Usher::Original Usher::note_original(const Peer& peer, std::uint64_t id, std::uint32_t serial) {
   if (lane() == nullptr) return Original::wanted;
   lane()->note_original(peer.rank(), serial);
+  if (const auto known = subscribed_.find(peer.rank()); known != subscribed_.end())
+    known->second.note_original(serial);
   adopt(true);
   const auto taken = taken_.find(peer.rank());
   if (taken != taken_.end() && taken->second.contains(id)) return Original::needless;

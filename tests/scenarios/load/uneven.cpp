@@ -224,6 +224,14 @@ void start_load() {
   }
 }
 
+void log_traffic() {
+  for (Rank rank = 0; rank < node->size(); ++rank) {
+    const Peer& peer = peers[rank];
+    log_line("traffic {} pending {} received {}", rank, peer.in.pending + peer.out.pending,
+             peer.in.next - peer.in.pending);
+  }
+}
+
 [[noreturn]] void run(const char* failures_path) {
   failures = std::fopen(failures_path, "w");
   pattern.resize((largest_bytes + 8 * mib) / 8 + 1);
@@ -239,6 +247,7 @@ void start_load() {
       });
     }
     if (tick % 100 == 0) std::fflush(failures);
+    if (tick % 500 == 0) pool.submit(log_traffic);
     send_record(tick / 2 % node->size(), tick % 2);
   }
 }

@@ -26,7 +26,7 @@ std::vector<Transfer> burst(Script& script, Tag count, std::uint64_t bytes) {
 }
 
 bool has_bundled(Script& script, Rank rank = 1) {
-  return script.process(rank).process().engine().outbox().bundler().last_number() > 0;
+  return script.process(rank).process().engine().outbox().bundler().has_bundled();
 }
 
 /// The narrowest window would need 47 of its moments.
