@@ -227,8 +227,14 @@ std::optional<Entry> Arbiter::apply_the_plan() const {
 std::optional<Entry> Arbiter::finish_the_closed() const {
   RankSet closed;
   for (const Reporter& reporter : reporters_) closed |= reporter.report.closed;
+  // One that has been dismissed has not done its rank's work, so the view must wait for the next.
+  Entry dismissed{Entry::Kind::retire};
   Entry entry{Entry::Kind::finish};
-  for (const Rank rank : closed.ranks()) entry.members.push_back(job_.roster()[rank]);
+  for (const Rank rank : closed.ranks()) {
+    const wire::Member& process = job_.roster()[rank];
+    (job_.has_dismissed(process.life) ? dismissed : entry).members.push_back(process);
+  }
+  if (!dismissed.members.empty()) return dismissed;
   return entry.members.empty() ? std::nullopt : std::optional(entry);
 }
 

@@ -230,6 +230,18 @@ TEST_F(Keepers, InheritNothingFromReplacementsThatAreNotBacked) {
   EXPECT_EQ(next_view(start_keeper(), {1, 2}), 0U);
 }
 
+TEST_F(Keepers, KeepTheRankOpenIfADismissedProcessIsSeenToClose) {
+  Desk& keeper = start_job(3);
+  ASSERT_TRUE(offer(keeper, Plan::entry_for({process(2)}, Plan::Step::applied)));
+  run(keeper, all);
+  members[0].closed = {2};
+  run(keeper, {0, 1});
+  const Job& job = *keeper.log().find(process(0).run);
+  EXPECT_TRUE(job.is_open(2));
+  EXPECT_TRUE(job.has_left_as_planned(2));
+  EXPECT_THAT(job.unwitnessed(), IsEmpty());
+}
+
 TEST_F(Keepers, RetireNoCrashedRankOfAJobWithoutViews) {
   Desk& first = found(3);
   for (Member& member : members) member.uses_views = false;
