@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <optional>
@@ -15,8 +16,12 @@ namespace landfall::membership {
 
 /// How often a rank reports while its view lasts, in a job of any size.
 inline constexpr Clock::duration report_period = std::chrono::seconds(1);
-/// And while it waits, since the keeper counts only those that it still hears.
-inline constexpr Clock::duration sign_of_life_period = std::chrono::milliseconds(250);
+/// And while it waits, since the keeper counts only those that it still hears. In a large job these
+/// reports would otherwise crowd out the ones that have news.
+constexpr Clock::duration sign_of_life_period(Rank job_size) {
+  using namespace std::chrono_literals;
+  return std::clamp<Clock::duration>(job_size * 250us, 250ms, 750ms);
+}
 /// Of a rank that reports, and whose last call has timed out.
 inline constexpr Clock::duration longest_silence = report_period + std::chrono::seconds(3);
 

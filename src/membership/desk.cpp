@@ -20,6 +20,13 @@ bool is_ordinary_commit(const Entry& entry) {
          (entry.kind == Entry::Kind::commit && entry.number < removing_commit);
 }
 
+/// By which a new process says that it is up, or takes its rank.
+bool is_arrival(const Entry& entry) {
+  const bool is_due = entry.kind == Entry::Kind::plan &&
+                      entry.number == static_cast<std::uint64_t>(Plan::Step::due);
+  return entry.members.size() == 1 && (is_due || entry.kind == Entry::Kind::replace);
+}
+
 }  // namespace
 
 Desk::Desk(std::shared_ptr<Storage> storage, std::uint64_t identity, DeskSettings settings)
@@ -184,20 +191,30 @@ Reply Desk::take(const request::Offer& offer, Clock::time_point now) {
     return reply::Receipt{.is_refused = true};
   if (entries[0].kind == Entry::Kind::abort) note_abort(entries[0]);
   log_.refresh();
-  const bool is_current = offer.index == log_.length() || is_overtaken_by_saves(offer, entries[0]);
+  const bool is_current = offer.index == log_.length() || may_pass(offer, entries[0]);
   const std::uint64_t index = is_current ? log_.length() : offer.index;
   if (is_current) take_offer(entries[0], now);
   log_.refresh();
   return reply::Receipt{.is_refused = log_.length() <= index};
 }
 
-/// A job may commit more often than a new process can read and offer, and an ordinary commit has no
-/// bearing on whether it may come in.
-bool Desk::is_overtaken_by_saves(const request::Offer& offer, const Entry& entry) const {
-  if (entry.kind != Entry::Kind::replace || offer.index > log_.length()) return false;
+/// A new process need not have read what has no bearing on whether it may come in. Otherwise it
+/// could lose every race to frequent commits, and a host's processes would get in one at a time,
+/// each behind a report from every rank.
+bool Desk::may_pass(const request::Offer& offer, const Entry& entry) const {
+  if (!is_arrival(entry) || offer.index > log_.length()) return false;
+  const wire::Member& own = entry.members[0];
+  const Job* const job = log_.find(own.run);
+  if (job == nullptr || own.rank >= job->size()) return false;
+  // One that ends a holder has counted a majority, which other arrivals may change.
+  const bool ends_a_holder = entry.kind == Entry::Kind::replace && job->is_held(own.rank);
+  const auto has_no_bearing = [&](const Entry& other) {
+    return is_ordinary_commit(other) ||
+           (!ends_a_holder && is_arrival(other) && other.members[0].rank != own.rank);
+  };
   for (std::uint64_t index = offer.index; index < log_.length();) {
     const std::vector<Entry> later = log_.storage().read(index);
-    if (later.empty() || !std::ranges::all_of(later, is_ordinary_commit)) return false;
+    if (later.empty() || !std::ranges::all_of(later, has_no_bearing)) return false;
     for (const Entry& each : later) index += each.indices();
   }
   return true;

@@ -87,7 +87,7 @@ class Desk {
   static Reply take(const request::Vigil&, Clock::time_point) { return reply::Receipt{true}; }
   [[nodiscard]] reply::Update update_for(const request::Report& report, const Seat& seat) const;
   void note_stranger(Clock::time_point now);
-  [[nodiscard]] bool is_overtaken_by_saves(const request::Offer& offer, const Entry& entry) const;
+  [[nodiscard]] bool may_pass(const request::Offer& offer, const Entry& entry) const;
   void take_offer(const Entry& entry, Clock::time_point now);
   bool store(const Entry& entry);
   void declare_dead(const wire::Member& process, bool is_excused);

@@ -417,6 +417,40 @@ TEST_F(Keepers, LetAReplacementPassOrdinaryCommitsAndNothingElse) {
   EXPECT_TRUE(is_refused(5, {Kind::replace, {process(2, 1)}}));
 }
 
+/// Each offers once, on the log as they all have read it.
+TEST_F(Keepers, LetAHostsProcessesInWithoutARace) {
+  is_launchers = true;
+  Desk& first = start_job(64);
+  const auto count_taken = [&](const std::vector<Entry>& entries) {
+    const std::uint64_t index = first.log().length();
+    for (const Entry& entry : entries)
+      first.answer(request::Offer{first.identity(), index, encode(entry)}, now);
+    return first.log().length() - index;
+  };
+  Roster host;
+  std::vector<Entry> are_up;
+  std::vector<Entry> come_in;
+  for (Rank rank = 0; rank < 16; ++rank) {
+    host.push_back(process(rank));
+    are_up.push_back(Plan::entry_for({process(rank)}, Plan::Step::due));
+    come_in.push_back({Kind::replace, {process(rank, 1)}});
+  }
+  ASSERT_TRUE(offer(first, Plan::entry_for(host, Plan::Step::expected)));
+  EXPECT_EQ(count_taken(are_up), 16U);
+  ASSERT_TRUE(offer(first, {Kind::retire, host}));
+  EXPECT_EQ(count_taken(come_in), 16U);
+
+  // Rivals for one rank, two that each end a holder, and one that has missed the plan's end.
+  ASSERT_TRUE(offer(first, {Kind::retire, {process(20)}}));
+  EXPECT_EQ(count_taken({{Kind::replace, {process(20, 1)}}, {Kind::replace, {process(20, 2)}}}),
+            1U);
+  EXPECT_EQ(count_taken({{Kind::replace, {process(21, 1)}}, {Kind::replace, {process(22, 1)}}}),
+            1U);
+  EXPECT_EQ(count_taken({Plan::entry_for({process(23), process(24)}, Plan::Step::withdrawn),
+                         Plan::entry_for({process(24)}, Plan::Step::due)}),
+            1U);
+}
+
 TEST_F(Keepers, LetARankFindItsCommitManyViewsLater) {
   Desk& first = start_job(2);
   for (const std::uint64_t number : {5, 6, 7}) {

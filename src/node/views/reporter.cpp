@@ -12,7 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using membership::Follower;
-using membership::sign_of_life_period;
 using protocol::Engine;
 using Standing = wire::KeepersWord::Standing;
 
@@ -69,6 +68,7 @@ ViewAgent::Reporter::Reporter(ViewAgent& agent)
 }
 
 void ViewAgent::Reporter::run() {
+  const Clock::duration sign_of_life_period = membership::sign_of_life_period(core_.size);
   std::optional<wire::ViewReport> sent;
   Clock::time_point changed_at{};
   Clock::time_point next_call{};

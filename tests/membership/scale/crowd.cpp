@@ -83,7 +83,8 @@ void Crowd::take(Rank rank, const Reply& reply, Clock::time_point now) {
   played.keeper = update.keeper;
   played.word = update.word;
   const bool waits = settled_at(rank).view < (has_noticed(now) ? 2 : 1);
-  played.next_report = now + (has_changed ? 0s : waits ? sign_of_life_period : report_period);
+  const Clock::duration period = waits ? sign_of_life_period(job_.size()) : report_period;
+  played.next_report = now + (has_changed ? 0s : period);
 }
 
 bool Crowd::is_in_view(std::uint64_t number) const {
