@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <map>
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -278,6 +279,58 @@ TEST(Layout, SpreadsALostPartOverThoseWithTheLeastToDo) {
   EXPECT_EQ(remainder_of(layout, 0, 0).part.tasks.size(), 400U);
   for (const Rank rank : {1, 2})
     EXPECT_NEAR(remainder_of(layout, rank, 0).part.tasks.size(), 300, 1);
+}
+
+struct Growth {
+  double heaviest_load = 0;
+  std::size_t most_parts_of_a_rank = 0;
+  std::size_t spread_parts = 0;
+};
+
+Growth grow(const std::vector<std::uint64_t>& work_us, Rank added) {
+  std::vector<Rank> ranks(work_us.size() + added);
+  std::iota(ranks.begin(), ranks.end(), 0);
+  const std::vector<Hands> hands =
+      deal_hands(std::span(ranks).first(work_us.size()), work_us, std::span(ranks).last(added));
+  std::vector<double> loads(ranks.size());
+  std::vector<std::size_t> parts(ranks.size());
+  Growth growth;
+  for (Rank part = 0; part < hands.size(); ++part) {
+    double weights = 0;
+    for (const Hand& hand : hands[part]) weights += static_cast<double>(hand.weight);
+    for (const auto& [rank, weight] : hands[part]) {
+      loads[rank] += static_cast<double>(work_us[part] * weight) / weights;
+      ++parts[rank];
+    }
+    growth.spread_parts += hands[part].size() > 1 ? 1 : 0;
+  }
+  growth.heaviest_load = std::ranges::max(loads);
+  growth.most_parts_of_a_rank = std::ranges::max(parts);
+  return growth;
+}
+
+TEST(Layout, NoAddedRankSlowsAJobOfAnySize) {
+  for (const Rank size : {1, 2, 8, 64, 256, 1024, 4096}) {
+    std::vector<std::uint64_t> work_us(size);
+    for (Rank part = 0; part < size; ++part)
+      work_us[part] = (part % 8 == 0 ? 2'000'000 : 1'000'000) + part * 7919 % 20'000;
+    for (const Rank added : {1, 2, 8, 32, 100}) {
+      SCOPED_TRACE(fmt::format("{} and {}", size, added));
+      const Growth growth = grow(work_us, added);
+      const auto before = static_cast<double>(std::ranges::max(work_us));
+      EXPECT_LE(growth.heaviest_load, growth.spread_parts > 0 ? 0.95 * before : before);
+      EXPECT_LE(growth.most_parts_of_a_rank, 17U);
+    }
+  }
+}
+
+TEST(Layout, AddedRanksRelieveTheHeaviestParts) {
+  EXPECT_NEAR(grow({1000, 1000}, 3).heaviest_load, 400, 2);
+  std::vector<std::uint64_t> work_us(4096, 1000);
+  EXPECT_EQ(grow(work_us, 1).spread_parts, 0U);
+  work_us[7] = 3000;
+  EXPECT_NEAR(grow(work_us, 1).heaviest_load, 1500, 2);
+  EXPECT_EQ(grow(work_us, 8).spread_parts, 1U);
 }
 
 TEST(Cuts, ATaskOfLowPriorityDelaysNoCheckpoint) {

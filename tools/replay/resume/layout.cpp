@@ -36,21 +36,50 @@ Hands pour(std::uint64_t work_us, std::vector<Load>& loads) {
   return hands;
 }
 
-/// Pours what so many of the heaviest parts have above the mean over the ranks that have no part.
+/// The least load at which the helpers have room for all that these parts have above it.
+std::uint64_t level_of(std::span<const Load> parts, std::span<const Load> helpers) {
+  const auto overflows = [&](std::uint64_t level) {
+    std::uint64_t excess = 0;
+    std::uint64_t room = 0;
+    for (const Load& part : parts) excess += std::max(part.work_us, level) - level;
+    for (const Load& helper : helpers) room += level - std::min(helper.work_us, level);
+    return excess > room;
+  };
+  std::uint64_t least = 0;
+  for (std::uint64_t most = parts.front().work_us; least < most;) {
+    const std::uint64_t middle = std::midpoint(least, most);
+    overflows(middle) ? least = middle + 1 : most = middle;
+  }
+  return least;
+}
+
+/// Levels the heaviest parts with the ranks that have none. The job is as slow as the heaviest that
+/// stays whole, so none is cut below that. And a gain of under 6% would be lost in messages.
 void relieve(std::vector<Hands>& hands, std::span<const std::uint64_t> work_us,
-             std::vector<Load> loads, std::size_t most_parts) {
-  std::uint64_t sum = 0;
-  for (const Load& load : loads) sum += load.work_us;
-  const std::uint64_t mean = sum / loads.size() + 1;
+             std::span<const Load> loads, std::size_t most_parts) {
+  std::vector<Load> parts;
   std::vector<Load> helpers;
-  std::ranges::copy_if(loads, std::back_inserter(helpers),
-                       [&](const Load& load) { return load.rank >= hands.size(); });
-  std::ranges::sort(loads, std::greater());
-  for (const auto& [load, part] : loads) {
-    if (part >= hands.size() || work_us[part] <= mean || most_parts == 0) continue;
-    --most_parts;
-    hands[part].front().weight = mean;
-    std::ranges::copy(pour(work_us[part] - mean, helpers), std::back_inserter(hands[part]));
+  for (const Load& load : loads) {
+    load.rank < hands.size() ? parts.push_back({work_us[load.rank], load.rank})
+                             : helpers.push_back(load);
+  }
+  if (parts.empty()) return;
+  std::ranges::sort(parts, std::greater());
+  most_parts = std::min(most_parts, most_hands * helpers.size());
+  const std::uint64_t heaviest_whole = most_parts < parts.size() ? parts[most_parts].work_us : 0;
+  const std::uint64_t level = std::max(
+      {level_of(parts, helpers), heaviest_whole, parts.front().work_us / (most_hands + 1)});
+  if (parts.front().work_us <= level + level / most_hands) return;
+  for (auto [kept, part] : parts) {
+    // Each takes all that it has room for, so that it talks to few others.
+    while (kept > level) {
+      Load& lightest = *std::ranges::min_element(helpers);
+      if (lightest.work_us >= level) break;
+      const std::uint64_t share = std::min(kept - level, level - lightest.work_us);
+      hands[part].push_back({lightest.rank, share});
+      lightest.work_us += share;
+      hands[part].front().weight = kept -= share;
+    }
   }
 }
 
@@ -114,8 +143,7 @@ std::vector<Hands> deal_hands(std::span<const Rank> owners, std::vector<std::uin
     if (work_us[part] == 0) work_us[part] = members_work_us / with_a_part + 1;
     hands[part] = pour(work_us[part], loads);
   }
-  if (!helpers.empty())
-    relieve(hands, work_us, std::move(loads), most_spread_parts - orphans.size());
+  if (!helpers.empty()) relieve(hands, work_us, loads, most_spread_parts - orphans.size());
   return hands;
 }
 

@@ -22,7 +22,7 @@ using Hands = std::vector<Hand>;
 /// Says who runs each part. `owners` deals them whole, and `work_us` gives each one's work, or 0 if
 /// that is not known. A part whose own rank is missing is spread over the members with the least to
 /// do, since one alone would hold up all the others. The `helpers` are members that have no part of
-/// their own, as in a job that has grown. They take what the heaviest parts have above the mean.
+/// their own, as in a job that has grown. They relieve the heaviest parts, if that pays.
 std::vector<Hands> deal_hands(std::span<const Rank> owners, std::vector<std::uint64_t> work_us,
                               std::span<const Rank> helpers = {});
 

@@ -89,19 +89,28 @@ Attempt::Attempt(Messenger& messenger, std::span<const Rank> members, Scheduler&
 }
 
 void Attempt::agree_on_graph(const Part& part) {
-  const auto require_same = [&](auto mine, const auto& difference) {
-    if (const auto first = team_.broadcast(mine); first != mine) {
+  struct Terms {
+    std::uint64_t fingerprint;
+    double link_bits_per_second;
+    std::uint32_t has_a_breakdown;
+    std::uint32_t knows_relays;
+  };
+  const Terms own{part.totals.fingerprint, part.totals.machine.link_bits_per_second,
+                  options_.breakdown_path.empty() ? 0U : 1U, part.knows_relays ? 1U : 0U};
+  const Terms leaders = team_.broadcast(own);
+  const auto require_same = [&](auto term, const auto& difference) {
+    if (const auto first = leaders.*term, mine = own.*term; first != mine) {
       throw std::invalid_argument(fmt::format("ranks {} and {} have {}", team_.member(0),
                                               messenger_.rank(), difference(first, mine)));
     }
   };
-  require_same(part.totals.fingerprint, [](auto, auto) { return "different graphs"; });
-  require_same(options_.breakdown_path.empty(),
+  require_same(&Terms::fingerprint, [](auto, auto) { return "different graphs"; });
+  require_same(&Terms::has_a_breakdown,
                [](auto, auto) { return "different options: give --breakdown to all, or to none"; });
-  require_same(part.knows_relays, [](auto, auto) {
+  require_same(&Terms::knows_relays, [](auto, auto) {
     return "parts from different versions of Landfall: run `landfall prepare` again";
   });
-  require_same(part.totals.machine.link_bits_per_second, [](double first, double mine) {
+  require_same(&Terms::link_bits_per_second, [](double first, double mine) {
     return fmt::format(
         "parts for different links, of {:.0f} and {:.0f} bit/s: give all the same --link", first,
         mine);
