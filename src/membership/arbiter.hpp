@@ -25,6 +25,13 @@ constexpr Clock::duration sign_of_life_period(Rank job_size) {
 /// Of a rank that reports, and whose last call has timed out.
 inline constexpr Clock::duration longest_silence = report_period + std::chrono::seconds(3);
 
+/// How much longer a rank waits for an answer. A keeper that is late for one is late for all, and
+/// their calls would bury it.
+constexpr Clock::duration time_for_the_crowd(Rank job_size) {
+  using namespace std::chrono_literals;
+  return std::min<Clock::duration>(job_size * 750us, 3s);
+}
+
 /// Whether the output is safe, so that `finish` may go on to delete the checkpoint.
 using MayFinish = std::function<bool(const Job&)>;
 
@@ -68,6 +75,8 @@ class Arbiter {
   /// The ranks must hear of each new one soon.
   [[nodiscard]] std::uint64_t round() const { return dispute_.round(); }
   [[nodiscard]] const Job& job() const { return job_; }
+  /// The time without this keeper's pauses.
+  [[nodiscard]] Clock::time_point awake_at(Clock::time_point wall) const;
 
  private:
   struct Reporter {
@@ -82,8 +91,7 @@ class Arbiter {
     Clock::time_point since{};
   };
 
-  /// The time without this keeper's pauses, which is the `now` of all that follows.
-  [[nodiscard]] Clock::time_point awake_at(Clock::time_point wall) const;
+  /// Gives `awake_at`, which is the `now` of all that follows.
   Clock::time_point advance(Clock::time_point wall);
 
   /// Null unless the process that holds the rank has reported.

@@ -138,7 +138,7 @@ Reply Desk::take(request::Report report, Clock::time_point now) {
     is_pledge = watching(seat->mandate, [&] {
       return seat->mandate.take(sender, report.length, report.report, now);
     });
-    if (is_pledge) seat->last_copies.take(sender, report.report, now);
+    if (is_pledge) seat->last_copies.take(sender, report.report, now, seat->arbiter.awake_at(now));
     if (is_pledge && report.report.uses_views)
       seat->arbiter.take(sender, std::move(report.report), now);
   }

@@ -11,6 +11,7 @@
 #include "bootstrap/join/joiner.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
+#include "membership/arbiter.hpp"
 #include "membership/storage.hpp"
 
 namespace landfall::membership {
@@ -20,9 +21,6 @@ using namespace std::chrono_literals;
 
 /// With the call that follows, it is well within the time after which the keeper misses a rank.
 constexpr auto line_timeout = 400ms;
-/// A keeper that is late for one rank is late for all, and their calls would bury it.
-constexpr auto more_time_for_each_rank = 750us;
-constexpr auto most_time_for_a_crowd = 3s;
 constexpr auto pause_after_a_refusal = 10s;
 constexpr auto search_period = 1s;
 
@@ -32,11 +30,6 @@ wire::Letter greeting_for(const Relays& relays, const wire::Member& sender) {
            .target_rank = relays.job_size,
            .job_size = relays.job_size,
            .purpose = wire::Purpose::log}};
-}
-
-Clock::duration time_for_the_crowd(const Relays& relays) {
-  return std::min<Clock::duration>(relays.job_size * more_time_for_each_rank,
-                                   most_time_for_a_crowd);
 }
 
 int milliseconds_until(Clock::time_point time) {
@@ -217,7 +210,7 @@ bootstrap::Outcome KeeperLine::dial(const bootstrap::Endpoints& endpoints, const
     if (outcome.result != bootstrap::Result::answered) outcome = std::move(ended);
   };
   // All ranks dial a new keeper at once, and each relay would add to that rush.
-  const Clock::duration crowd = time_for_the_crowd(relays);
+  const Clock::duration crowd = time_for_the_crowd(relays.job_size);
   const bool is_crowded =
       crowd > bootstrap::attempt_delay && !relays.members.empty() && !endpoints.empty();
   Clock::time_point relay_at = Clock::time_point::max();
@@ -309,7 +302,7 @@ Reply KeeperLine::send(const Request& request, const Relays& relays) {
   std::optional<Reply> reply;
   try {
     if (line_) line_->send(request);
-    reply = await_answer(line_timeout + call_time() + time_for_the_crowd(relays));
+    reply = await_answer(line_timeout + call_time() + time_for_the_crowd(relays.job_size));
     if (!reply && has_moved()) {
       line_.reset();
       endpoints.reset();

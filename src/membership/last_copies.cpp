@@ -13,12 +13,15 @@ bool LastCopies::is_of_the_last(const wire::KeptCopies& copies) const {
   return last && last->view == copies.view && last->number == copies.number;
 }
 
-void LastCopies::take(const wire::Member& sender, wire::ViewReport& report, Clock::time_point now) {
+void LastCopies::take(const wire::Member& sender, wire::ViewReport& report, Clock::time_point now,
+                      Clock::time_point awake) {
   Holder& holder = holders_[sender.rank];
   const Clock::duration timeout = std::chrono::milliseconds(report.peer_timeout_ms);
-  first_report_at_ = first_report_at_.value_or(now);
-  if (now - holder.heard_at.value_or(*first_report_at_) >= longest_silence)
+  first_report_at_ = first_report_at_.value_or(awake);
+  const Clock::duration silence = awake - holder.silent_since.value_or(*first_report_at_);
+  if (silence >= longest_silence + time_for_the_crowd(job_.size()))
     holder.counts_from = now + wire::time_to_return(timeout);
+  holder.silent_since = awake;
   holder.life = sender.life;
   holder.heard_at = now;
   holder.copies = std::exchange(report.copies, {}).value_or(wire::KeptCopies{});

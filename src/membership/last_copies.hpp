@@ -20,8 +20,10 @@ class LastCopies {
   /// `job` must outlive this object.
   explicit LastCopies(const Job& job) : job_(job) {}
 
-  /// `sender` holds its rank. This takes the report's `copies`.
-  void take(const wire::Member& sender, wire::ViewReport& report, Clock::time_point now);
+  /// `sender` holds its rank. This takes the report's `copies`. `awake` leaves out the keeper's
+  /// pauses, which are no silence of the ranks.
+  void take(const wire::Member& sender, wire::ViewReport& report, Clock::time_point now,
+            Clock::time_point awake);
   /// Whether some part of the last checkpoint is with no rank that is heard and not `going`.
   [[nodiscard]] bool misses_a_part(Clock::time_point now, const Roster& going = {}) const;
   /// The same, or whether the ranks have yet to say. They list their copies once the view is over.
@@ -35,6 +37,7 @@ class LastCopies {
   struct Holder {
     std::uint64_t life = 0;
     std::optional<Clock::time_point> heard_at{};
+    std::optional<Clock::time_point> silent_since{};  ///< The same, as `awake`.
     /// Of partners that a fault has silenced, the first to return is only the quicker. So its
     /// copies count only once the other has had time too.
     Clock::time_point counts_from{};

@@ -88,6 +88,14 @@ TEST_F(LateRanks, WithTheLastCopiesGetAHiccupsTimeFromTheirPartnersReturn) {
   }
 }
 
+TEST_F(LateRanks, GetNoMoreTimeForAPauseOfTheKeeper) {
+  Desk& keeper = start_saving_job();
+  run(keeper, lose({4}), 6s);
+  now += 5s;
+  run(keeper, lose({4}), 3s);
+  EXPECT_THAT(retired_by(keeper), ElementsAre(4));
+}
+
 TEST_F(LateRanks, WithTheLastCopiesAreSparedByANewKeeper) {
   start_saving_job();
   Desk& second = start_keeper();
