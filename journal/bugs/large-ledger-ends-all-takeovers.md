@@ -8,7 +8,6 @@ it lost its supervisor's host. Ten new supervisors in a row said that no agent h
 **Fix.** A carrier sends any long message in pieces of 1 MiB. That covers the new supervisor, a new agent and a candidate's fetch
 alike. It also no longer moves all unsent bytes after each write. In that job, work now resumed after 10.2 s, in one run on crowded cores.
 
-**What remains.** The ledger still grows with the stages, and a takeover reads all of it. Ended stages cannot just be dropped, since
-the job's status indexes them. A candidate that must fetch a whole ledger has 5 s for that.
+**What remained** was that the ledger grew with the stages: see [the second fix](ledger-keeps-every-roster.md).
 
 **Test.** `Carriers.PassALedgerThatIsLongerThanAnyLine`.

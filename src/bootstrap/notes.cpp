@@ -194,7 +194,8 @@ Notes Notes::parse(std::string_view text) {
   Notes notes;
   for (auto& [next, start, joined] : records) {
     next.earlier = std::move(notes.earlier);
-    if (notes.has_failed()) next.earlier.push_back({notes.life, notes.status});
+    if (notes.has_failed())
+      next.earlier.push_back({notes.life, notes.status, notes.has(Note::uses_views)});
     notes = std::move(next);
   }
   return notes;

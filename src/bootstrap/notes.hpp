@@ -36,6 +36,7 @@ enum class Note : std::uint16_t {
   has_held_sigterm = 64,     ///< The program has not had it. See bootstrap/held_signal.hpp.
   keeps_copies = 128,        ///< Of a checkpoint, in its memory.
   left_sigterm_alone = 256,  ///< It is exiting, and has no handler of its own for that.
+  uses_views = 512,
 };
 
 struct Notes {
@@ -43,6 +44,7 @@ struct Notes {
   struct Failure {
     std::uint64_t life = 0;
     std::int64_t status = 0;  ///< 0 if it never called `exit`.
+    std::uint64_t uses_views = 0;
 
     bool operator==(const Failure&) const = default;
   };

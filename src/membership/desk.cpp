@@ -221,6 +221,7 @@ bool Desk::may_pass(const request::Offer& offer, const Entry& entry) const {
 }
 
 void Desk::take_offer(const Entry& entry, Clock::time_point now) {
+  if (entry.kind == Entry::Kind::summary) return;
   if (entry.kind == Entry::Kind::found) {
     // If ranks have made this keeper sure of another stage, the caller's is over.
     const auto is_aborted = [this](const auto& each) { return due_abort(each.second).has_value(); };
@@ -266,7 +267,8 @@ Reply Desk::take(const request::Restore& restore, Clock::time_point now) {
   std::uint64_t room = volume_size;
   for (Entry& entry : decode(restore.entries, "a rank's copy")) {
     // A name is used once.
-    if (entry.kind == Entry::Kind::found && log_.job_of(entry.number) != nullptr)
+    if (entry.kind == Entry::Kind::summary ||
+        (entry.kind == Entry::Kind::found && log_.job_of(entry.number) != nullptr))
       return reply::Receipt{.is_refused = true};
     std::uint64_t left = entry.is_a_stand_in() ? std::exchange(entry.number, 1) : 1;
     for (; left > 0 && room > 0 && store(entry); --left) --room;
@@ -306,8 +308,21 @@ void Desk::declare_dead(const wire::Member& process, bool is_excused) {
   seat->arbiter.note_crash(process);
 }
 
+/// Ranks restore the log of any other keeper, and could not bring a summary back.
+void Desk::sum_up_old_stages() {
+  if (!settings_.is_launchers || !log_.storage().takes_summaries() ||
+      stages_seen_ == log_.jobs().size())
+    return;
+  stages_seen_ = log_.jobs().size();
+  for (const Entry& summary : log_.due_summaries()) {
+    // The next stage brings another try.
+    if (!store(summary)) break;
+  }
+}
+
 void Desk::decide(Clock::time_point now) {
   log_.refresh();
+  sum_up_old_stages();
   const Clock::duration wait = std::max<Clock::duration>(
       settings_.replacement_time, now < has_spares_until_ ? time_for_a_spare : 0s);
   // Entries reach only the newest job of a run, so an older one's arbiter would repeat them for
@@ -315,6 +330,7 @@ void Desk::decide(Clock::time_point now) {
   std::erase_if(seats_, [this](const auto& each) {
     return log_.find(each.first) != &each.second.arbiter.job();
   });
+  log_.forget_details();
   for (auto& each : seats_) {
     Seat& seat = each.second;
     seat.roll_book.review(now);

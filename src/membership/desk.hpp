@@ -90,6 +90,7 @@ class Desk {
   [[nodiscard]] bool may_pass(const request::Offer& offer, const Entry& entry) const;
   void take_offer(const Entry& entry, Clock::time_point now);
   bool store(const Entry& entry);
+  void sum_up_old_stages();
   void declare_dead(const wire::Member& process, bool is_excused);
   [[nodiscard]] std::optional<Entry> due_abort(const Seat& seat) const;
   /// Runs `step`, and counts any change that it makes to what the ranks are told.
@@ -105,6 +106,7 @@ class Desk {
   std::optional<Clock::time_point> strangers_since_;
   std::uint64_t length_at_strangers_ = 0;
   bool is_obsolete_ = false;
+  std::size_t stages_seen_ = 0;
   std::map<wire::Run, Seat> seats_;
   std::map<wire::Run, Delivery> deliveries_;
   std::vector<Entry> aborts_;  ///< One from each caller, in the order of their coming.

@@ -13,12 +13,13 @@ namespace {
 constexpr std::array<char, 4> magic{'L', 'F', 'L', 'G'};
 /// Earlier versions have the same layout, and no stand-ins. Version 1 left the program and the
 /// `Deaths` empty, which means unknown.
-constexpr std::uint16_t format_version = 4;
-constexpr Entry::Kind last_kind = Entry::Kind::plan;
+constexpr std::uint16_t format_version = 5;
+constexpr Entry::Kind last_kind = Entry::Kind::summary;
 
-/// Version 4 only adds kinds.
+/// Versions 4 and 5 each only add a kind.
 std::uint16_t version_for(Entry::Kind kind) {
-  return kind <= Entry::Kind::dropped ? 3 : format_version;
+  if (kind <= Entry::Kind::dropped) return 3;
+  return kind == Entry::Kind::plan ? 4 : format_version;
 }
 
 /// The members, the text and a checksum of all three follow it.

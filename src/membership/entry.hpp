@@ -27,6 +27,8 @@ struct Entry {
     dropped,
     /// The members take the `Plan::Step` in `number`, by the deadline in `text`.
     plan,
+    /// The job of the stage `number` is long over, and `text` is its `Summary`. No folder has one.
+    summary,
   };
 
   /// The `number` of a `replace` or a `retire`: what its writer knew of the processes that it ends.

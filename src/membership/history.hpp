@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -24,14 +25,23 @@ class History {
   [[nodiscard]] std::vector<std::reference_wrapper<const Job>> newest_jobs() const;
   /// Null if that stage has not been founded.
   [[nodiscard]] const Job* job_of(std::uint64_t stage) const;
-  /// Null if no job has that run.
+  /// Null if no job has that run, or if it has been summed up.
   [[nodiscard]] const Job* find(const wire::Run& run) const;
   /// The first entry that has aborted the launch.
   [[nodiscard]] const std::optional<Entry>& abort() const { return abort_; }
 
+  /// The summaries of the jobs that are long over, and have none yet.
+  [[nodiscard]] std::vector<Entry> due_summaries() const;
+  /// See `Job::forget_details`. Nothing may still use the rosters of such a job.
+  void forget_details();
+
  private:
+  void sum_up(const Entry& entry);
+
   std::uint64_t length_ = 0;
   std::deque<Job> jobs_;
+  std::map<wire::Run, std::size_t> indices_;  ///< Of each run's newest job.
+  std::vector<std::size_t> to_forget_;
   std::optional<Entry> abort_;
 };
 

@@ -6,7 +6,7 @@
 namespace landfall::membership {
 
 void Job::follow(const Entry& entry) {
-  if (entry.is_a_stand_in()) return;
+  if (entry.is_a_stand_in() || entry.kind == Entry::Kind::summary) return;
   if (entry.kind == Entry::Kind::view) return begin_view(entry.number);
   if (entry.kind == Entry::Kind::commit) return commit(entry.number, entry.text);
   if (entry.kind == Entry::Kind::plan) return follow_plan(entry);

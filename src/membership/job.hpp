@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "membership/plan.hpp"
+#include "membership/summary.hpp"
 #include "membership/transcript.hpp"
 #include "wire/view_report.hpp"
 
@@ -48,6 +49,7 @@ class Job {
   /// A vacancy among the founders is a rank that an earlier stage has gone on without.
   explicit Job(const Roster& founders, std::uint64_t stage = 0, std::string program = {})
       : stage_(stage),
+        run_(founders.front().run),
         program_(std::move(program)),
         founders_(founders),
         roster_(founders),
@@ -55,6 +57,10 @@ class Job {
         changed_at_(founders.size()) {
     for (Rank rank = 0; rank < size(); ++rank) has_finished_[rank] = founders[rank].is_vacancy();
     transcript_.add({Entry::Kind::found, founders, stage, program_});
+  }
+  /// One that is known only by its summary. It has no ranks, but for `founded_size` and `fate_of`.
+  Job(const wire::Run& run, std::uint64_t stage, Summary summary) : stage_(stage), run_(run) {
+    sum_up(std::move(summary));
   }
 
   /// Takes in a later entry, whose members are all of this job.
@@ -72,7 +78,7 @@ class Job {
   [[nodiscard]] std::uint64_t stage() const { return stage_; }
   /// See bootstrap/program.hpp.
   [[nodiscard]] const std::string& program() const { return program_; }
-  [[nodiscard]] const wire::Run& run() const { return founders_.front().run; }
+  [[nodiscard]] const wire::Run& run() const { return run_; }
   [[nodiscard]] Rank size() const { return static_cast<Rank>(roster_.size()); }
   [[nodiscard]] const Roster& founders() const { return founders_; }
   /// Each rank's newest process, or its vacancy.
@@ -165,10 +171,26 @@ class Job {
     return invited_.contains(rank) ? invited_.at(rank) : 0;
   }
 
+  [[nodiscard]] Entry summary_entry() const;
+  /// From now on, no entry changes the job. Its rosters stay, but may be out of date.
+  void sum_up(Summary summary);
+  [[nodiscard]] bool is_summed_up() const { return summary_.has_value(); }
+  /// Frees all but the summary, if there is one.
+  void forget_details();
+
+  // These hold for a summary too, as do the stage, the program, the checkpoint and the view's
+  // number.
+  [[nodiscard]] Rank founded_size() const;
+  [[nodiscard]] bool has_workers() const;
+  [[nodiscard]] Fate fate_of(Rank rank) const;
+  /// Empty if the rank has had no such process. A summary omits founders that worked to the end.
+  [[nodiscard]] std::optional<std::uint32_t> generation_of(Rank rank, std::uint64_t life) const;
+
  private:
   void follow_plan(const Entry& entry);
 
   std::uint64_t stage_;
+  wire::Run run_;
   std::string program_;
   Roster founders_;
   Roster roster_;
@@ -193,6 +215,7 @@ class Job {
   bool is_view_spent_ = false;
   Transcript transcript_;
   std::uint64_t length_at_last_change_ = 1;
+  std::optional<Summary> summary_;
 };
 
 }  // namespace landfall::membership

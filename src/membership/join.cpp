@@ -102,10 +102,15 @@ class LogRegistry final : public bootstrap::Registry {
         joiner.tree.leave_out(rank);
       return std::nullopt;
     }
-    if (job->size() != options_.size) {
-      bootstrap::give_up("the job of this name has {} ranks, not {}", job->size(), options_.size);
+    if (job->founded_size() != options_.size) {
+      bootstrap::give_up("the job of this name has {} ranks, not {}", job->founded_size(),
+                         options_.size);
     }
     if (options_.restarted) bootstrap::require_program_of_job(options_, job->program());
+    if (job->is_summed_up()) {
+      if (job->generation_of(options_.rank, joiner.self.life)) report_superseded(options_.rank);
+      return Roster(options_.size);
+    }
     if (joiner.is_founder_in(job->founders()) && !joiner.is_founder_in(job->roster()))
       report_superseded(options_.rank);
     return job->founders();

@@ -33,6 +33,7 @@ Roster Log::processes_to_end(Entry::Kind kind, const Job& job, std::span<const R
   // A close says nothing about success, so it may yet turn out that the process has failed.
   const bool takes_the_closed = kind == Entry::Kind::retire && &job == &jobs().back();
   Roster processes;
+  if (job.is_summed_up()) return processes;
   for (const Rank rank : ranks) {
     if (rank >= job.size() || job.roster()[rank].is_vacancy()) continue;
     if (takes_the_closed || job.is_held(rank)) processes.push_back(job.roster()[rank]);
@@ -54,9 +55,9 @@ bool Log::end_ranks(Entry::Kind kind, std::span<const Rank> ranks, Entry::Deaths
 void Log::end(Entry entry, const Judge& judge) {
   append([&] {
     std::erase_if(entry.members, [&](const wire::Member& member) {
-      const Job& job = *find(member.run);
-      return job.roster()[member.rank].life != member.life ||
-             (entry.kind == Entry::Kind::finish && !job.is_held(member.rank));
+      const Job* const job = find(member.run);
+      return job == nullptr || job->roster()[member.rank].life != member.life ||
+             (entry.kind == Entry::Kind::finish && !job->is_held(member.rank));
     });
     if (judge && !entry.members.empty()) entry.number = judge(entry.members);
     return entry.members.empty() ? std::nullopt : std::optional(entry);
@@ -77,6 +78,7 @@ void Log::note_fenced_out(const Job& job, const wire::Member& heir) {
 void Log::write_off(const Job& job, Entry::Deaths deaths,
                     const std::function<bool(const wire::Member&)>& is_chosen) {
   append([&] {
+    if (job.is_summed_up()) return std::optional<Entry>();
     Entry entry{Entry::Kind::retire, {}, deaths};
     for (const Ousted& ousted : job.unwitnessed()) {
       if (is_chosen(ousted.process)) entry.members.push_back(ousted.process);

@@ -79,12 +79,23 @@ void refuse_if_results_may_be_lost(const Joiner& joiner, const Log& log, const J
           job.is_done() ? "after the job's final commit" : "while `finish` deleted the checkpoint");
 }
 
+[[noreturn]] void exit_as_done(Rank rank) {
+  std::fprintf(stderr, "landfall[%u]: the job's work is done, so this process exits\n", rank);
+  exit_unneeded();
+}
+
+/// No entry changes such a job.
+void leave_if_summed_up(const Job& job, Rank rank) {
+  if (job.is_summed_up()) job.is_done() ? exit_as_done(rank) : report_end(rank);
+}
+
 /// A script's next stage looks for each rank where this one last had it. So a rank that has moved
 /// to another host takes its place, and gives it up at once.
 [[noreturn]] void leave_finished_job(Joiner& joiner, Log& log, const Job& job) {
   wire::Member& self = joiner.self;
   insist(joiner, [&] {
     log.append([&]() -> std::optional<Entry> {
+      leave_if_summed_up(job, self.rank);
       const wire::Member& present = job.roster()[self.rank];
       if (present.life == self.life && job.is_held(self.rank))
         return Entry{Entry::Kind::finish, {self}};
@@ -94,8 +105,7 @@ void refuse_if_results_may_be_lost(const Joiner& joiner, const Log& log, const J
       return Entry{Entry::Kind::replace, {self}};
     });
   });
-  std::fprintf(stderr, "landfall[%u]: the job's work is done, so this process exits\n", self.rank);
-  exit_unneeded();
+  exit_as_done(self.rank);
 }
 
 /// From this entry on, the rank's earlier processes are no longer part of the job.
@@ -115,6 +125,7 @@ void enter(Joiner& joiner, Log& log, const Job& job, bool was_vacant) {
     if (!job.has_named(self.life)) canvass.ask(predecessor());
     log.append([&]() -> std::optional<Entry> {
       refuse_if_aborted(log);
+      leave_if_summed_up(job, self.rank);
       if (job.has_named(self.life)) return std::nullopt;
       refuse_if_results_may_be_lost(joiner, log, job);
       if (job.is_done()) return std::nullopt;
@@ -371,6 +382,7 @@ void insist(Joiner& joiner, const std::function<void()>& step) {
 }
 
 Roster replace(Joiner& joiner, Log& log, const Job& job) try {
+  leave_if_summed_up(job, joiner.self.rank);
   take_detours(joiner, job.roster());
   if (!joiner.is_verified && !inherit_cards(joiner, job))
     joiner.self.endpoint.address = choose_address(joiner, job);

@@ -126,12 +126,44 @@ class MemoryStorage final : public Storage {
   void offer(std::uint64_t index, const Entry& entry) override {
     const std::scoped_lock lock(mutex_);
     if (index != length_) return;
+    if (!entry.members.empty()) {
+      if (entry.kind == Entry::Kind::found) foundings_[entry.members[0].run] = index;
+      if (entry.kind == Entry::Kind::summary) drop_the_job_of(entry);
+    }
     entries_.emplace(index, entry);
     length_ += entry.indices();
     if (length_ % volume_size == 0 && length_ >= 3 * volume_size) pack(length_ - 2 * volume_size);
   }
 
+  [[nodiscard]] bool takes_summaries() const override { return true; }
+
  private:
+  /// Its summary takes the place of its founding, so that the jobs keep their order. Stand-ins of
+  /// no job take that of the rest.
+  void drop_the_job_of(const Entry& summary) {
+    const auto is_of_it = [&](const wire::Member& each) {
+      return each.run == summary.members[0].run;
+    };
+    const auto founding = foundings_.extract(summary.members[0].run);
+    if (!founding) return;
+    entries_[founding.mapped()] = summary;
+    for (auto each = entries_.upper_bound(founding.mapped()); each != entries_.end(); ++each) {
+      Entry& entry = each->second;
+      if (entry.kind == Entry::Kind::found || entry.kind == Entry::Kind::abort) continue;
+      if (std::erase_if(entry.members, is_of_it) > 0 && entry.members.empty())
+        entry = {Entry::Kind::dropped, {wire::Member{}}, entry.indices()};
+      Entry& before = std::prev(each)->second;
+      if (is_blank(before) && is_blank(entry) && each->first % volume_size != 0) {
+        before.number += entry.number;
+        each = std::prev(entries_.erase(each));
+      }
+    }
+  }
+
+  static bool is_blank(const Entry& entry) {
+    return entry.is_a_stand_in() && entry.members[0].run == wire::Run{};
+  }
+
   void pack(std::uint64_t first) {
     std::vector<Entry> volume;
     const auto end = entries_.lower_bound(first + volume_size);
@@ -144,7 +176,8 @@ class MemoryStorage final : public Storage {
   }
 
   std::mutex mutex_;
-  std::map<std::uint64_t, Entry> entries_;  ///< By index.
+  std::map<std::uint64_t, Entry> entries_;        ///< By index.
+  std::map<wire::Run, std::uint64_t> foundings_;  ///< Their indices, until they are summed up.
   std::uint64_t length_ = 0;
 };
 

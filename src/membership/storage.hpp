@@ -32,6 +32,8 @@ class Storage {
   virtual void bind(std::uint64_t /*volume*/, const std::vector<Entry>&) {}
   /// Frees what that index took, once its volume is bound.
   virtual void sweep(std::uint64_t /*index*/) {}
+  /// Whether a `summary` frees the earlier entries of its job.
+  [[nodiscard]] virtual bool takes_summaries() const { return false; }
   /// If not, a writer must ask the ranks whether this is an old copy.
   [[nodiscard]] virtual bool names_a_keeper() const { return true; }
   /// Tells the keeper, if there is one.

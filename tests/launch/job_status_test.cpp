@@ -27,6 +27,12 @@ class Story {
 
   [[nodiscard]] int status() const { return status_of(endings_, log_, demands_).code; }
 
+  Story& sum_up_each_stage() {
+    for (const membership::Job& job : log_.jobs()) log_.apply(job.summary_entry());
+    log_.forget_details();
+    return *this;
+  }
+
  private:
   void play(std::istringstream words) {
     std::string verb;
@@ -80,8 +86,10 @@ class Story {
       if (word == "host-lost") ending.cause = Cause::host_lost;
       if (word == "after-its-program") ending.notes = bootstrap::Notes::parse("9");
       if (word == "interrupted") ending.note_signal(SIGINT);
-      if (word == "first-crashed") ending.notes.earlier = {{10U + rank, 0}};
-      if (word == "first-gave-3") ending.notes.earlier = {{10U + rank, 3}};
+      if (word == "first-crashed" || word == "first-gave-3") {
+        const bool uses_views = !log_.jobs().empty() && log_.jobs().front().has_workers();
+        ending.notes.earlier = {{10U + rank, word == "first-crashed" ? 0 : 3, uses_views}};
+      }
       if (word == "retired") ending.cause = Cause::retired;
       if (word == "by-launcher") ending.cause = Cause::launcher;
       if (word == "joined") ending.notes = bootstrap::Notes::parse("1");
@@ -198,7 +206,10 @@ TEST(JobStatus, IsZeroOnlyIfEveryFailureWasMadeUpFor) {
       {1, "--stage, exit 0 0"},
       {0, "--stage, stage"},
       {0, "--stage, exit 0 0 joined"}};
-  for (const auto& [status, events] : table) EXPECT_EQ(Story(events).status(), status) << events;
+  for (const auto& [status, events] : table) {
+    EXPECT_EQ(Story(events).status(), status) << events;
+    EXPECT_EQ(Story(events).sum_up_each_stage().status(), status) << events << ", summed up";
+  }
 }
 
 }  // namespace

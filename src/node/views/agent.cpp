@@ -5,6 +5,7 @@
 
 #include <system_error>
 
+#include "bootstrap/notes.hpp"
 #include "net/progress_thread.hpp"
 #include "node/core.hpp"
 #include "node/exit_turn.hpp"
@@ -50,6 +51,7 @@ void ViewAgent::note_pledge() {
 }
 
 void ViewAgent::ask_for_view(Function<void(NextView)> callback) {
+  bootstrap::leave_note(bootstrap::Note::uses_views);
   Requests requests;
   requests.askers.push_back(std::move(callback));
   ++askers_;

@@ -143,7 +143,10 @@ void LaunchLog::enter_what_is_owed() {
 
 void LaunchLog::refresh() {
   enter_what_is_owed();
-  use_log([](membership::Log& log) { log.refresh(); });
+  use_log([](membership::Log& log) {
+    log.refresh();
+    log.forget_details();
+  });
   if (job() == nullptr) return;
   std::erase_if(own_retirements_, [this](const auto& each) {
     return each.first >= job()->size() || each.second != retirement_of(each.first);

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <functional>
 
 #include "bootstrap/secret.hpp"
 #include "launch/base/ranks.hpp"
@@ -13,6 +12,7 @@ namespace landfall::launch {
 namespace {
 
 using bootstrap::Note;
+using membership::Fate;
 using membership::History;
 using membership::Job;
 using Cause = Ending::Cause;
@@ -20,15 +20,14 @@ using Remedy = Ending::Remedy;
 
 /// Whether the last view that did any work began without this process.
 bool went_on_without(const Ending& ending, const Job& stage) {
-  if (stage.workers().empty()) return false;
-  const wire::Member& worker = stage.workers()[ending.rank];
-  return worker.is_vacancy() || worker.generation > ending.generation;
+  if (!stage.has_workers()) return false;
+  const Fate::Place worker = stage.fate_of(ending.rank).worker;
+  return worker.is_vacancy || worker.generation > ending.generation;
 }
 
 /// Whether the view that ended the stage's work had this rank.
 bool was_finished_with(const Job& stage, Rank rank) {
-  return stage.is_past_its_work() && !stage.workers().empty() &&
-         !stage.workers()[rank].is_vacancy();
+  return stage.is_past_its_work() && !stage.fate_of(rank).worker.is_vacancy;
 }
 
 /// Whether only a script was killed, after the stage's program had exited with 0.
@@ -38,15 +37,15 @@ bool came_between_stages(const Ending& ending, const Job& stage, const History& 
 }
 
 bool has_always_lacked(const Job& stage, Rank rank) {
-  return stage.founders()[rank].is_vacancy() &&
-         stage.roster()[rank].generation == stage.founders()[rank].generation;
+  const Fate fate = stage.fate_of(rank);
+  return fate.founder.is_vacancy && fate.last.generation == fate.founder.generation;
 }
 
 bool has_begun_a_later_stage(Rank rank, std::size_t stage, const History& log) {
   return std::any_of(log.jobs().begin() + static_cast<std::ptrdiff_t>(stage) + 1, log.jobs().end(),
                      [&](const Job& later) {
-                       return later.size() == log.jobs()[stage].size() &&
-                              !later.founders()[rank].is_vacancy();
+                       return later.founded_size() == log.jobs()[stage].founded_size() &&
+                              !later.fate_of(rank).founder.is_vacancy;
                      });
 }
 
@@ -54,15 +53,15 @@ bool has_begun_a_later_stage(Rank rank, std::size_t stage, const History& log) {
 bool is_missed_by_a_later_stage(Rank rank, std::size_t stage, const History& log) {
   return std::any_of(log.jobs().begin() + static_cast<std::ptrdiff_t>(stage) + 1, log.jobs().end(),
                      [&](const Job& later) {
-                       return rank < later.size() && later.founders()[rank].is_vacancy() &&
-                              later.workers().empty();
+                       return rank < later.founded_size() && !later.has_workers() &&
+                              later.fate_of(rank).founder.is_vacancy;
                      });
 }
 
 /// Whether a resume has begun a view since. That has new processes, and the work of the old.
 bool has_resumed_after(std::size_t stage, const History& log) {
   for (++stage; stage < log.jobs().size() && is_resume(stage, log); ++stage) {
-    if (!log.jobs()[stage].workers().empty()) return true;
+    if (log.jobs()[stage].has_workers()) return true;
   }
   return false;
 }
@@ -80,9 +79,9 @@ bool is_made_up_for(const Ending& ending, const History& log) {
   // A program may have had results to write, and no checkpoint is left to make them again.
   if (stage.is_past_its_work()) return came_between_stages(ending, stage, log);
   // Without views, only a script itself knows whether it had finished a stage that it skips.
-  return stage.roster()[ending.rank].generation > ending.generation ||
+  return stage.fate_of(ending.rank).last.generation > ending.generation ||
          has_begun_a_later_stage(ending.rank, *ending.stage, log) ||
-         (stage.workers().empty() && may_be_part_of_a_script(stage, log));
+         (!stage.has_workers() && may_be_part_of_a_script(stage, log));
 }
 
 /// Of the failures that have ended the job. A rank closes its node before it exits, so a peer that
@@ -103,15 +102,16 @@ const Ending* first_cause(std::span<const Ending> endings) {
 JobStatus check_size(std::span<const Ending> endings, const History& log, Rank min_ranks) {
   for (std::size_t index = 0; index < log.jobs().size(); ++index) {
     const Job& stage = log.jobs()[index];
-    const auto is_member = std::not_fn(&wire::Member::is_vacancy);
-    const std::size_t members = std::ranges::count_if(stage.workers(), is_member);
+    Rank members = 0;
+    for (Rank rank = 0; rank < stage.founded_size() && members < min_ranks; ++rank)
+      members += stage.fate_of(rank).worker.is_vacancy ? 0 : 1;
     if (members == 0 || members >= min_ranks || has_resumed_after(index, log)) continue;
     const std::vector<Rank> leavers = early_leavers(stage);
     int code = leavers.empty() ? 0 : EXIT_FAILURE;
     for (const Ending& ending : endings) {
       if (ending.stage != index) continue;
-      const wire::Member& worker = stage.workers()[ending.rank];
-      if (!worker.is_vacancy() || worker.generation != ending.generation) continue;
+      const Fate::Place worker = stage.fate_of(ending.rank).worker;
+      if (!worker.is_vacancy || worker.generation != ending.generation) continue;
       if (ending.told_to_end != 0) code = 128 + ending.told_to_end;
       if (!ending.exit.ok()) code = ending.exit.code;
     }
@@ -148,19 +148,16 @@ bool is_missed(const bootstrap::Notes::Failure& failure, Rank rank, const Histor
                const Demands& demands) {
   const bool has_crashed = failure.status == 0;
   for (const Job& stage : log.jobs()) {
-    if (rank >= stage.size()) continue;
-    wire::Member process = stage.founders()[rank];
-    for (const membership::Change& change : stage.changes_since(0)) {
-      if (change.come.life == failure.life) process = change.come;
-    }
-    if (process.life != failure.life) continue;
-    if (went_on_without({.rank = rank, .generation = process.generation}, stage))
+    if (rank >= stage.founded_size()) continue;
+    const std::optional<std::uint32_t> generation = stage.generation_of(rank, failure.life);
+    if (!generation) continue;
+    if (went_on_without({.rank = rank, .generation = *generation}, stage))
       return !demands.has_recovery;
-    if (stage.roster()[rank].generation > process.generation) return stage.is_past_its_work();
+    if (stage.fate_of(rank).last.generation > *generation) return stage.is_past_its_work();
     // Only a stage with views says that it had work to finish. Otherwise a status may be an answer.
-    return has_crashed || !stage.workers().empty();
+    return has_crashed || stage.has_workers();
   }
-  return has_crashed;
+  return has_crashed || failure.uses_views != 0;
 }
 
 JobStatus check_earlier_programs(std::span<const Ending> endings, const History& log,
@@ -183,11 +180,11 @@ void Ending::locate_in(const History& log) {
   stage.reset();
   for (std::size_t index = log.jobs().size(); index-- > 0;) {
     const Job& each = log.jobs()[index];
-    if (rank >= each.size()) continue;
+    if (rank >= each.founded_size()) continue;
     // The keeper may have retired the process and begun later stages before its end was seen.
     if (!stage || was_finished_with(each, rank)) {
       stage = index;
-      generation = each.roster()[rank].generation;
+      generation = each.fate_of(rank).last.generation;
     }
     if (!has_always_lacked(each, rank)) return;
   }
@@ -195,11 +192,10 @@ void Ending::locate_in(const History& log) {
 
 std::vector<Rank> early_leavers(const Job& stage) {
   std::vector<Rank> leavers;
-  for (Rank rank = 0; rank < stage.workers().size(); ++rank) {
-    const wire::Member& worker = stage.workers()[rank];
-    const wire::Member& last = stage.roster()[rank];
-    if (worker.is_vacancy() && !last.is_vacancy() && last.generation == worker.generation &&
-        !stage.has_dismissed(last.life))
+  for (Rank rank = 0; stage.has_workers() && rank < stage.founded_size(); ++rank) {
+    const auto [founder, worker, last, was_dismissed] = stage.fate_of(rank);
+    if (worker.is_vacancy && !last.is_vacancy && last.generation == worker.generation &&
+        !was_dismissed)
       leavers.push_back(rank);
   }
   return leavers;
@@ -214,7 +210,7 @@ bool may_be_part_of_a_script(const Job& stage, const History& log) {
   // The name of a resume is the launcher's, and says nothing of a script.
   const bool is_named_here = &stage == &log.jobs().back() && is_resume(log.jobs().size() - 1, log);
   const Job& named = is_named_here ? log.jobs().front() : stage;
-  return named.stage() != bootstrap::hash_of_stage("") || stage.size() == 1;
+  return named.stage() != bootstrap::hash_of_stage("") || stage.founded_size() == 1;
 }
 
 bool is_beyond_remedy(const Ending& ending, const History& log) {

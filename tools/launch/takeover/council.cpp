@@ -35,6 +35,8 @@ class Council::Log final : public membership::Storage {
     if (entry.kind == membership::Entry::Kind::plan) ::kill(::getpid(), SIGCHLD);
   }
 
+  [[nodiscard]] bool takes_summaries() const override { return true; }
+
  private:
   void add(const membership::Entry& entry) {
     settled_->offer(length_, entry);
