@@ -14,6 +14,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [How far one matching thread can go](one-matcher.md)
 - [Mid-sized messages: a share instead of a threshold](mid-sized-messages.md)
 - [Windows of records: bursts, long records and capped flows](windows-of-records.md)
+- [Windows on paths with jitter](windows-on-paths-with-jitter.md)
 - [Cheap hops, and the waits that are left](cheap-hops.md)
 - [Refusal instead of credit](refusal-instead-of-credit.md)
 - [Bounded turns, replies and waits in messaging](bounded-turns.md)

@@ -32,6 +32,10 @@ void add_machine_options(CLI::App& app, Parameters& p) {
       ->check(CLI::Range(0, 4096));
   add(app, "--link", p.link, "Rate of each rank's link, such as 10gbit, or none");
   for (CLI::Option* option : launch::add_path_options(app, p.paths)) as_parameter(option);
+  add(app, "--stall-us", p.paths.stall_us,
+      "Stall each link for a third of the time, for this long on average")
+      ->check(CLI::Range(0, 1'000'000))
+      ->needs("--delay-us");
   as_parameter(launch::add_short_slice_option(app, p.short_slice));
   add(app, "--cores", p.cores, "Cores that each rank has to itself (0: ranks share all)");
   add(app, "--fat", p.fat,

@@ -216,6 +216,7 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
 
   Peers peers_;
   Copies copies_{host_, shared_.copy_watch, shards_};
+  Loans loans_{config_};
   Ledger ledger_{shards_};
   const NodeContext context_{config_, host_, shards_, clock_, peers_, ledger_, *this};
   Signs signs_{context_};
@@ -227,7 +228,7 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   Connector connector_{config_, clock_.of_node(), host_, shared_, size(), sessions_};
   Watchlist watchlist_{size(), wall_time()};
   SessionBridge session_bridge_{links_, sessions_};
-  Messaging messaging_{{context_, shared_.presence, copies_, session_bridge_}};
+  Messaging messaging_{{context_, shared_.presence, copies_, loans_, session_bridge_}};
   Views views_{context_, sessions_, messaging_};
   Pipes pipes_{context_, connector_, messaging_.usher()};
 };

@@ -52,6 +52,7 @@ inline constexpr std::size_t max_reason_bytes = 256;
 // The bits of `extra`, in a frame about a control connection.
 inline constexpr std::uint32_t may_push_heads = 1;
 inline constexpr std::uint32_t one_of_many = 2;  ///< It has little of the writer's traffic.
+inline constexpr std::uint32_t moves_tiles = 4;  ///< The writer does, to or from any peer.
 
 /// The one header that every frame has.
 struct Frame {

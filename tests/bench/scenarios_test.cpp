@@ -145,6 +145,8 @@ TEST(BenchPaths, AreNoFasterThanTheirCapsAndDelay) {
     EXPECT_LT(figures.at("gb_per_s").get<double>() * 8, 0.025) << cap;
   }
   EXPECT_GE(only_case(bench("pingpong --delay-us 3000")).at("half_trip_us").at("p50"), 3000);
+  const Figures stalled = only_case(bench("pingpong --delay-us 100 --stall-us 20000 --seconds 1"));
+  EXPECT_GE(stalled.at("half_trip_us").at("max"), 5000);
 }
 
 TEST(BenchCommand, NamesWhatIsWrong) {

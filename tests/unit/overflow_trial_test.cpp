@@ -53,6 +53,25 @@ TEST(OverflowTrial, IsNotJudgedByThePausesOfItsSender) {
   }
 }
 
+TEST(OverflowTrial, ThatRunsOutOfSendsIsRepeatedOnlyIfItWasNoSlower) {
+  for (const double gain : {0.8, 1.2}) {
+    Stream stream;
+    ASSERT_GT(stream.run(40ms, gain), 0ms);
+    stream.overflows = false;
+    stream.trial.note_end(stream.now, stream.bytes);
+    EXPECT_EQ(stream.run(1s, gain) > 0ms, gain > 1);
+  }
+}
+
+TEST(OverflowTrial, DoesNotBeginWithNoRateToBeat) {
+  Stream stream;
+  for (int answer = 0; answer < 100; ++answer) {
+    stream.now += 200ms;
+    stream.run(2ms, 1);
+    EXPECT_FALSE(stream.overflows);
+  }
+}
+
 TEST(OverflowTrial, FindsACapThatComesLater) {
   Stream stream;
   stream.run(300s, 1);

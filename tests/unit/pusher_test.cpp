@@ -46,11 +46,13 @@ struct Pushing : testing::Test {
   Engine engine{{}, host, shared, two_ranks()};
   const PerShard<AwakeClock> clock{engine.shards(), host.clock(), engine.config().longest_turn()};
   Copies copies{host, shared.copy_watch, engine.shards()};
+  Loans loans{engine.config()};
   SessionBridge sessions{engine.links(), engine.sessions()};
   const Context context{
       {engine.config(), host, engine.shards(), clock, engine.peers(), engine.ledger(), engine},
       shared.presence,
       copies,
+      loans,
       sessions};
   Pusher pusher{context};
 };

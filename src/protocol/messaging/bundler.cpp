@@ -85,7 +85,9 @@ void Bundler::open(const Operation& first) {
 void Bundler::close() {
   if (open_ == nullptr) return;
   Operation& whole = std::exchange(open_, nullptr)->whole;
-  ++context_.peer(whole.peer()).out.transfers;
+  Outflow& out = context_.peer(whole.peer()).out;
+  ++out.transfers;
+  ++out.bundles;
   const Transfer transfer{.operation = &whole, .message_id = whole.id, .peer = whole.peer()};
   context_.host.tell_bulk([transfer](Bulk& bulk) { bulk.supplier().expose(transfer); });
 }
@@ -116,7 +118,9 @@ void Bundler::release(const Operation& whole, Bundle::Mask members,
     visit(send);
   }
   if (bundle.lent != 0) return;
-  --context_.peer(whole.peer()).out.transfers;
+  Outflow& out = context_.peer(whole.peer()).out;
+  --out.transfers;
+  --out.bundles;
   bundles_.erase(std::uint64_t{whole.id});
 }
 

@@ -4,6 +4,7 @@
 
 #include "protocol/base/shared_state.hpp"
 #include "protocol/messaging/copies.hpp"
+#include "protocol/messaging/loans.hpp"
 #include "protocol/node_context.hpp"
 
 namespace landfall::protocol {
@@ -33,6 +34,7 @@ class SessionLayer {
 struct Context : NodeContext {
   const Presence& presence;
   Copies& copies;
+  Loans& loans;
   SessionLayer& sessions;
 
   [[nodiscard]] bool has_cores_for_bundles() const {

@@ -61,12 +61,17 @@ class EagerAllowance {
     return announced_ == 0 && charged_bytes_ <= share_bytes_ / 2;
   }
   [[nodiscard]] Room room() const {
-    const bool is_spent = charged_bytes_ >= share_bytes_ || run_bytes_ >= 2 * share_bytes_;
+    const bool is_spent = charged_bytes_ >= share_bytes_ || has_long_run();
     const std::uint32_t largest_bytes =
         std::max<std::uint32_t>(std::min(share_bytes_, least_announced_bytes_) / 2, free_bytes);
     return {is_spent ? 0 : share_bytes_ - charged_bytes_, largest_bytes};
   }
   [[nodiscard]] bool allows(std::uint64_t size) const { return room().allows(size); }
+
+  /// Whether a block fits the share by itself, and the sender has lately caught up with its posts.
+  [[nodiscard]] bool is_outside_a_stream(std::uint64_t size) const {
+    return size <= share_bytes_ && !has_long_run();
+  }
 
   /// Counts a message that was written (+1), or has been confirmed or taken back (-1).
   void count(std::uint64_t size, bool eager, int change) {
@@ -89,6 +94,8 @@ class EagerAllowance {
   static constexpr std::uint32_t most_uninvited_bytes = 256 << 10;
   static constexpr std::uint32_t share_bytes_per_frame = 128;
   static constexpr std::uint32_t most_window_frames = 4096;
+
+  [[nodiscard]] bool has_long_run() const { return run_bytes_ >= 2 * share_bytes_; }
 
   std::uint32_t charged_bytes_ = 0;
   std::uint32_t announced_ = 0;

@@ -156,8 +156,7 @@ void Fetches::start_hauls() {
 }
 
 void Fetches::pull(Operation& receive, std::uint64_t from, std::uint64_t to) {
-  receive.with_movers = true;
-  ++context_.peer(receive.peer()).out.transfers;
+  context_.loans.begin(context_.peer(receive.peer()), receive);
   const BundlePlace place = std::exchange(receive.place, {});
   const Transfer transfer{.operation = &receive,
                           .message_id = place ? place.number : receive.message_id,

@@ -121,7 +121,8 @@ struct Outflow {
   bool pulls_large = false;
   /// Links sets this once the connection has long been the limit, as under a cap on each flow.
   bool overflows = false;
-  bool failing = false;  ///< The session is over, and some of its operations have yet to fail.
+  bool failing = false;       ///< The session is over, and some of its operations have yet to fail.
+  std::uint16_t bundles = 0;  ///< With the movers. If it wraps, one record may pass them.
   /// Operations whose buffers are with the movers, receives too. It takes no room of its own here.
   std::uint32_t transfers = 0;
 

@@ -111,6 +111,7 @@ class Messaging final : public Failures {
   [[nodiscard]] bool keeps_waiting(const Peer& peer) const;
   /// Whether the movers have the buffer of any send to the peer or receive from it.
   [[nodiscard]] static bool has_transfers_with(const Peer& peer) { return peer.out.transfers > 0; }
+  [[nodiscard]] bool has_tiles() const { return context_.loans.has_tiles(); }
   /// False while a receive whose path is clear need not start a turn, since it could only wait.
   [[nodiscard]] bool could_use_a_receive() const;
   /// Any thread may ask it.

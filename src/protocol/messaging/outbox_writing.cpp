@@ -89,10 +89,14 @@ bool Outbox::is_record(const Operation& send) const {
   return send.size <= context_.config.eager_bytes / 8 || send.peer() == context_.config.rank;
 }
 
-/// The movers spread a stream of blocks over more threads, which shards have done already.
+/// The movers spread a stream of blocks over more threads, which shards have done already. On a
+/// long path, only a stream makes up for the round trip that a pull costs.
 bool Outbox::is_paced(const Peer& peer, const Operation& send) const {
   const bool has_shards = context_.shards.is_split() || peer.out.bundling == Bundling::has_shards;
-  return send.size <= context_.config.eager_bytes / (has_shards ? 1 : 8);
+  const bool is_long = peer.link && !peer.link->is_short;
+  const bool paces_it =
+      has_shards || (is_long && peer.out.allowance.is_outside_a_stream(send.size));
+  return send.size <= context_.config.eager_bytes / (paces_it ? 1 : 8);
 }
 
 bool Outbox::lay_out_eager(const Operation& send, wire::FrameWriter& writer) const {
@@ -120,10 +124,9 @@ bool Outbox::lay_out_express(const Operation& send, wire::FrameWriter& writer) c
 
 void Outbox::expose(Peer& peer, Operation& send) {
   if (send.with_movers) return;
-  ++peer.out.transfers;
+  context_.loans.begin(peer, send);
   const Transfer transfer{.operation = &send, .message_id = send.id, .peer = send.peer()};
   context_.host.tell_bulk([transfer](Bulk& bulk) { bulk.supplier().expose(transfer); });
-  send.with_movers = true;
 }
 
 void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
@@ -156,7 +159,7 @@ void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
   }
   bundler_.close();
   if (out.ready.empty()) out.allowance.end_run();
-  if (out.ready.empty() && peer.out.transfers == 0) out.overflows = false;
+  if (out.ready.empty() && out.bundles == 0) out.overflows = false;
   if (out.is_clear() && (out.refused || out.probed)) {
     out.refused = out.probed = false;
     context_.sessions.send(peer, {.type = FrameType::caught_up});
@@ -170,6 +173,7 @@ EagerAllowance::Room Outbox::room_for(const Peer& peer) const {
 }
 
 bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& writer) {
+  if (peer.out.overflows && context_.loans.has_tiles()) peer.out.overflows = false;
   if (const BundlePlace place = bundler_.offer(peer, send)) {
     send.eager = false;
     wire::Frame frame = header_of(send, FrameType::bundled);
@@ -182,7 +186,7 @@ bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& write
       room_for(peer).allows(send.size) || (is_paced(peer, send) && !is_better_kept(peer, send) &&
                                            !peer.out.is_overflow(send, context_.wall_time()));
   // As a record, it would pass the more urgent ones that have overflowed.
-  const bool follows_overflow = peer.out.overflows && peer.out.transfers > 0 && send.size > 0 &&
+  const bool follows_overflow = peer.out.overflows && peer.out.bundles > 0 && send.size > 0 &&
                                 send.priority < peer.out.usual_priority;
   // A record whose buffer is bad is announced, and then fails at both ends as a tile does.
   send.eager = !send.with_movers && send.bad_buffer == BadBuffer::none && has_room &&
@@ -191,7 +195,6 @@ bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& write
   if (send.eager)
     send.eager = context_.copies.gather(peer, send, [&] { return lay_out_eager(send, writer); });
   if (send.in_copy) return false;
-  if (send.eager && !is_record(send)) peer.out.allowance.extend_run(send.size);
   // Whatever made this a second attempt would meet a head again.
   const bool is_pushed = !send.eager && !send.with_movers && pusher_.may_push(peer, send);
   if (!send.eager) {
@@ -201,6 +204,7 @@ bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& write
     writer.add(announcement);
   }
   mark_written(peer, send);
+  if (send.eager && !is_record(send)) peer.out.allowance.extend_run(send.size);
   if (is_pushed) pusher_.begin(peer, send, 0, context_.wall_time());
   return true;
 }

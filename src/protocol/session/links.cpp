@@ -296,9 +296,12 @@ void Links::flush(Peer& peer) {
     }
     const std::uint64_t sent_before = peer.stream.sent;
     if (link.synced && !link.retiring) write_stream(peer, writer);
+    if (!peer.out.overflows)
+      link.overflow_trial.note_end(context_.wall_time(), std::as_const(peer).counters().bytes_sent);
     if (link.synced &&
         link.pacer.wants_ping(peer.out.window.count(), peer.out.usual_limit(), was_blocked)) {
-      link.pacer.note_ping(peer.stream.sent, link.socket().round_trip(), context_.wall_time());
+      link.pacer.note_ping(peer.stream.sent, link.socket().round_trip(),
+                           link.socket().queueing_delay(), context_.wall_time());
       link.ping_owed = true;
       hold = false;
     }
@@ -389,7 +392,8 @@ wire::Frame Links::link_frame(Peer& peer, FrameType type) const {
           .size = peer.stream.reported,
           .priority = std::exchange(peer.link->held_up_ms, 0),
           .extra = (peer.in.invitation.may_push ? wire::may_push_heads : 0U) |
-                   (peer.link->share.is_small() ? wire::one_of_many : 0U)};
+                   (peer.link->share.is_small() ? wire::one_of_many : 0U) |
+                   (messaging_.has_tiles() ? wire::moves_tiles : 0U)};
 }
 
 void Links::after_write(Peer& peer) {

@@ -39,10 +39,11 @@ Pacer::Path path_to(const Peer& peer) {
 }
 
 /// It follows all of a read, which may hold later acknowledgements than the answer.
-void set_pace(Peer& peer, Time now) {
+void set_pace(Peer& peer, bool has_tiles, Time now) {
   Pacer& pacer = peer.link->pacer;
   peer.out.pace = pacer.handle_answer(peer.out.usual_limit(), path_to(peer), now);
-  const bool could_gain = !peer.link->share.is_small() && !peer.link->is_small_to_peer;
+  const bool could_gain =
+      !has_tiles && !peer.link->share.is_small() && !peer.link->declines_overflow;
   peer.out.overflows =
       peer.link->overflow_trial.review({.at = now,
                                         .confirmed_bytes = peer.counters().bytes_sent,
@@ -236,7 +237,7 @@ std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::b
     }
   }
   if (peer.link && peer.link->pacer.is_answered(peer.stream.acknowledged))
-    set_pace(peer, context_.wall_time());
+    set_pace(peer, messaging_.has_tiles(), context_.wall_time());
   return bytes;
 }
 
@@ -269,7 +270,8 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   if (frame.priority != 0) take_hold_up(peer, frame.priority);
   peer.out.allowance.set_share(frame.channel, static_cast<std::uint32_t>(frame.tag));
   peer.out.push.is_invited = (frame.extra & wire::may_push_heads) != 0;
-  link.is_small_to_peer = (frame.extra & wire::one_of_many) != 0;
+  link.declines_overflow = (frame.extra & (wire::one_of_many | wire::moves_tiles)) != 0;
+  if ((frame.extra & wire::moves_tiles) != 0) peer.out.overflows = false;
   peer.out.bundling = std::min(static_cast<Bundling>(frame.patient),
                                link.is_short ? Bundling::wanted : Bundling::for_overflow);
   if (frame.size > stream.acknowledged) {

@@ -33,6 +33,14 @@ class OverflowTrial {
     return answer.overflows ? !has_failed(answer) : begins(answer);
   }
 
+  /// No overflow is under way. If the sends have run out or a tile has come before the verdict, the
+  /// trial has failed only if it was slower than the connection.
+  void note_end(Time now, std::uint64_t confirmed_bytes) {
+    if (rate_to_beat_ == 0) return;
+    rate_to_beat_ /= least_gain;
+    if (!has_won(now, confirmed_bytes)) rest(now);
+  }
+
  private:
   static constexpr Duration span = 50ms;
   /// The movers must first dial, and find out how many flows pay.
@@ -41,8 +49,10 @@ class OverflowTrial {
   static constexpr Duration longest_rest = 64s;
 
   bool begins(const Answer& answer) {
-    if (!answer.stays_full || answer.at < rests_until_) return false;
-    rate_to_beat_ = least_gain * rate_of_span(answer);
+    const double rate = rate_of_span(answer.at, answer.confirmed_bytes);
+    // With no rate to beat, the trial would never end.
+    if (!answer.stays_full || answer.at < rests_until_ || rate == 0) return false;
+    rate_to_beat_ = least_gain * rate;
     spans_ = 0;
     begin_span(answer);
     return true;
@@ -50,16 +60,24 @@ class OverflowTrial {
 
   bool has_failed(const Answer& answer) {
     if (rate_to_beat_ == 0 || answer.at - span_began_ < span) return false;
-    if (rate_of_span(answer) >= rate_to_beat_) {
-      rate_to_beat_ = 0;
-      rest_ = {};
-      return false;
-    }
+    if (has_won(answer.at, answer.confirmed_bytes)) return false;
     begin_span(answer);
     if (++spans_ < most_spans) return false;
-    rest_ = std::clamp<Duration>(4 * rest_, longest_rest / 16, longest_rest);
-    rests_until_ = answer.at + rest_;
+    rest(answer.at);
     return true;
+  }
+
+  bool has_won(Time now, std::uint64_t confirmed_bytes) {
+    if (rate_of_span(now, confirmed_bytes) < rate_to_beat_) return false;
+    rate_to_beat_ = 0;
+    rest_ = {};
+    return true;
+  }
+
+  void rest(Time now) {
+    rate_to_beat_ = 0;
+    rest_ = std::clamp<Duration>(4 * rest_, longest_rest / 16, longest_rest);
+    rests_until_ = now + rest_;
   }
 
   void begin_span(const Answer& answer) {
@@ -67,15 +85,15 @@ class OverflowTrial {
     bytes_before_ = answer.confirmed_bytes;
   }
 
-  [[nodiscard]] double rate_of_span(const Answer& answer) const {
-    const std::chrono::duration<double> time = std::max<Duration>(answer.at - span_began_, 1us);
-    return static_cast<double>(answer.confirmed_bytes - bytes_before_) / time.count();
+  [[nodiscard]] double rate_of_span(Time now, std::uint64_t confirmed_bytes) const {
+    const std::chrono::duration<double> time = std::max<Duration>(now - span_began_, 1us);
+    return static_cast<double>(confirmed_bytes - bytes_before_) / time.count();
   }
 
   Time answered_at_{};
   Time span_began_{};
   std::uint64_t bytes_before_ = 0;
-  double rate_to_beat_ = 0;  ///< 0 if it is unknown, or has been beaten.
+  double rate_to_beat_ = 0;  ///< 0 once the trial has been judged.
   Time rests_until_{};
   Duration rest_{};
   unsigned spans_ = 0;

@@ -15,6 +15,10 @@ namespace landfall::protocol {
 /// a sender that has used half of its limit pings, times the answer, and moves the limit towards
 /// what the path and a short queue hold.
 ///
+/// The path holds what it delivers in its usual round trip, which among busy virtual machines is
+/// several times the least. A narrower window would not shorten that. It would only cut the stream
+/// into more and smaller packets. See journal/windows-on-paths-with-jitter.md.
+///
 /// An answer is also late when either end pauses or has a long turn. A lower limit would not hasten
 /// that, and would leave the path idle. So the limit rises whenever the path has run dry.
 class Pacer {
@@ -33,11 +37,13 @@ class Pacer {
     return pinged_at_ == never &&
            unacknowledged >= (was_blocked ? FrameWindow::narrowest : limit) / 2;
   }
-  /// `sent` is the stream's count.
-  void note_ping(std::uint64_t sent, Duration round_trip, Time now) {
+  /// `sent` is the stream's count. TCP's round trips have lately taken `jitter` beyond the least.
+  void note_ping(std::uint64_t sent, Duration least_round_trip, Duration jitter, Time now) {
     awaited_ = sent;
     pinged_at_ = now;
-    allowed_ = 2 * round_trip + longest_queue;
+    // More than this is taken for a queue of the job's own records, which a wider window lengthens.
+    const Duration most_jitter = 8 * std::min<Duration>(least_round_trip, 1ms);
+    allowed_ = 2 * (least_round_trip + std::min(jitter, most_jitter)) + longest_queue;
   }
   [[nodiscard]] bool is_answered(std::uint64_t acknowledged) const {
     return pinged_at_ != never && acknowledged >= awaited_;
@@ -49,6 +55,11 @@ class Pacer {
     const bool was_full = std::exchange(is_full_, path == Path::full);
     if (!is_full_ && !(was_full && path == Path::dry)) full_since_ = never;
     if (is_full_) full_since_ = std::min(full_since_, pinged_at_);
+    // While the limit still doubles, it was the window that was full.
+    if (full_since_ == never || limit >= 2 * limit_when_full_) {
+      limit_when_full_ = limit;
+      if (full_since_ != never) full_since_ = now;
+    }
     const Duration waited = std::max<Duration>(now - std::exchange(pinged_at_, never), 1us);
     if (path == Path::dry) return 2 * limit;
     const double change = std::clamp(std::chrono::duration<double>(allowed_) / waited,
@@ -72,6 +83,7 @@ class Pacer {
   Time pinged_at_ = never;
   Time full_since_ = never;
   Duration allowed_{};
+  std::uint32_t limit_when_full_ = 0;
   bool is_full_ = false;
 };
 

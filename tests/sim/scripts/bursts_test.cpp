@@ -74,6 +74,75 @@ TEST(Bursts, ThatKeepAFlowFullOverflowIntoBundlesWhichAnUrgentRecordPasses) {
   EXPECT_THAT(transfers, Each(Arrived()));
 }
 
+/// Returns the last one's receive.
+const Record& send_urgent_tiles(Script& script, Rank from, Rank to) {
+  constexpr std::uint64_t bytes = 3 << 20;
+  constexpr Tag tag = 9000;
+  const Record* last = nullptr;
+  for (int tile = 0; tile < 12; ++tile) {
+    last = &script.receive(to, from, bytes, tag);
+    script.post(script.process(from),
+                {.kind = Record::Kind::send, .peers = to, .tags = {tag, tag}, .bytes = bytes},
+                9000);
+  }
+  return *last;
+}
+
+TEST(Bursts, NeverWaitForATileOfEitherEnd) {
+  for (const auto& [from, to] : {std::pair<Rank, Rank>{1, 0}, {2, 0}, {1, 2}}) {
+    Script script({.size = 3, .physics = {.bytes_per_second = 20'000'000}});
+    const Record& tile = send_urgent_tiles(script, from, to);
+    const auto transfers = burst(script, 300, 16 << 10);
+    script.run_for(280ms);
+    ASSERT_THAT(tile, IsPending());
+    EXPECT_THAT(transfers, Each(Arrived()));
+    EXPECT_FALSE(has_bundled(script)) << from << " to " << to;
+  }
+}
+
+TEST(Bursts, ThatOverflowLeaveLaterRecordsToPassALaterTile) {
+  for (const Rank from : {1, 2}) {
+    Script script({.size = 3, .physics = {.bytes_per_second = 20'000'000}});
+    burst(script, 500, 16 << 10);
+    const Record& record = script.receive(0, 1, 4096, 5000);
+    const auto& out = script.process(1).process().engine().peers().find(0)->out;
+    script.run_until([&] { return has_bundled(script) && out.ready.empty(); });
+    ASSERT_TRUE(out.overflows);
+    send_urgent_tiles(script, from, 0);
+    script.run_for(50ms);
+    send_to_rank_0(script, 5000, 4096, -1);
+    script.run_for(30ms);
+    EXPECT_THAT(record, Succeeded()) << from;
+  }
+}
+
+TEST(Bursts, OfAFewBlocksNeedNoMoversOnALongPath) {
+  Script script({.physics = {.latency = 500us}});
+  script.transfer(1, 0);
+  script.run_for(10ms);
+  const std::uint64_t dials = script.dials();
+  // Messages that have no receive yet use up the share.
+  std::vector<const Record*> sends;
+  for (Tag tag = 0; tag < 3; ++tag) sends.push_back(&script.send(1, 0, 256 << 10, tag));
+  script.run_for(10ms);
+  for (Tag tag = 0; tag < 3; ++tag) script.receive(0, 1, 256 << 10, tag);
+  script.run_for(10ms);
+  EXPECT_THAT(sends, Each(Pointee(Succeeded())));
+  EXPECT_EQ(script.dials(), dials);
+}
+
+TEST(Bursts, OfManyBlocksLetARecordPassOnALongPath) {
+  Script script({.physics = {.latency = 500us}});
+  constexpr Tag count = 200;
+  for (Tag tag = 0; tag <= count; ++tag) script.receive(0, 1, 128 << 10, tag);
+  script.transfer(1, 0, 8, count + 1);
+  script.run_for(10ms);
+  for (Tag tag = 0; tag < count; ++tag) script.send(1, 0, 128 << 10, tag);
+  const Record& record = script.send(1, 0, 4096, count);
+  script.run_for(10ms);
+  EXPECT_THAT(record, Succeeded());
+}
+
 /// Whether any of 12 ranks, or their hub, makes a bundle while all keep their flows full.
 bool overflows_around_a_hub(bool is_inwards) {
   constexpr Rank size = 13;

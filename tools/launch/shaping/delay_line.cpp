@@ -88,7 +88,7 @@ sockaddr_ll address_of(int device_index, std::uint16_t protocol) {
 }  // namespace
 
 DelayLine::DelayLine(const std::string& holder, const std::string& port, const std::string& bridge,
-                     std::chrono::microseconds delay)
+                     std::chrono::microseconds delay, Stalls stalls)
     : delay_(delay),
       socket_(packet_socket_in(holder)),
       stop_(checked(::eventfd(0, EFD_CLOEXEC), "open an eventfd")),
@@ -104,7 +104,7 @@ DelayLine::DelayLine(const std::string& holder, const std::string& port, const s
   const sockaddr_ll from = address_of(index_of(port, socket_), ETH_P_ALL);
   checked(::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&from), sizeof from),
           "listen on a port of the switch");
-  thread_ = std::thread([this] { forward(); });
+  thread_ = std::thread([this, stalls] { forward(stalls); });
 }
 
 DelayLine::~DelayLine() {
@@ -112,7 +112,7 @@ DelayLine::~DelayLine() {
   thread_.join();
 }
 
-void DelayLine::forward() const {
+void DelayLine::forward(Stalls stalls) const {
   sigset_t all;
   ::sigfillset(&all);
   ::pthread_sigmask(SIG_SETMASK, &all, nullptr);  // The launcher's own thread takes the signals.
@@ -136,7 +136,7 @@ void DelayLine::forward() const {
     ::ppoll(events.data(), events.size(), line.empty() ? nullptr : &wait, nullptr);
     if (events[0].revents == 0) continue;
 
-    const Clock::time_point due = Clock::now() + delay_;
+    const Clock::time_point due = stalls.pass(Clock::now() + delay_);
     const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
     if (size > 0) line.push_back({due, {buffer.begin(), buffer.begin() + size}});
   }

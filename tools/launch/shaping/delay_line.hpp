@@ -4,6 +4,7 @@
 #include <string>
 #include <thread>
 
+#include "launch/shaping/stalls.hpp"
 #include "os/descriptor.hpp"
 
 namespace landfall::launch {
@@ -14,11 +15,11 @@ class DelayLine {
  public:
   /// The devices are in the namespaces of the process whose folder in /proc is `holder`.
   DelayLine(const std::string& holder, const std::string& port, const std::string& bridge,
-            std::chrono::microseconds delay);
+            std::chrono::microseconds delay, Stalls stalls);
   ~DelayLine();
 
  private:
-  void forward() const;
+  void forward(Stalls stalls) const;
 
   std::chrono::microseconds delay_;
   os::Descriptor socket_;

@@ -11,6 +11,7 @@ struct Paths {
   std::uint64_t path_bits_per_second = 0;  ///< From one rank to another. 0: no cap.
   std::uint64_t flow_bits_per_second = 0;  ///< For each direction of a connection. 0: no cap.
   unsigned delay_us = 0;                   ///< Each way.
+  unsigned stall_us = 0;                   ///< The mean of a delayed link's stalls.
   double loss_percent = 0;                 ///< Of packets, each way.
   unsigned mtu = jumbo_mtu;
   bool has_bands = false;  ///< A packet with a socket's priority passes others at its sender.

@@ -129,7 +129,8 @@ Star::Star(Rank ranks, std::uint64_t bits_per_second, const Paths& paths, const 
   }
   for (Rank rank = 0; paths.delay_us > 0 && rank < ranks; ++rank) {
     delay_lines_.emplace_back(holder_folder_, fmt::format("port{}", rank), interface,
-                              std::chrono::microseconds(paths.delay_us));
+                              std::chrono::microseconds(paths.delay_us),
+                              Stalls(std::chrono::microseconds(paths.stall_us), rank));
   }
   // The symlink goes through the scratch folder, so that it dangles once the job has ended.
   fs::create_directory_symlink(holder_folder_, guardian.scratch() / network_link);
