@@ -16,6 +16,8 @@ serve() {
   mkdir /etc/alternatives && ln -s /usr/bin/mawk /etc/alternatives/awk  # The launcher needs it.
   mkfs.ext4 -q -I 256 /dev/ram0 && mount /dev/ram0 /srv/fine
   mkfs.ext4 -q -I 128 /dev/ram1 && mount /dev/ram1 /srv/coarse
+  # To NFSv4 all these mounts are one client, so the server would recall no delegation for another's change.
+  echo 0 >/proc/sys/fs/leases-enable
   mount -t nfsd nfsd /proc/fs/nfsd && rpcbind
   local id=0 folder
   for folder in /srv /srv/fine /srv/coarse; do

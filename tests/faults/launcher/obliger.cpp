@@ -1,6 +1,7 @@
 // Saves a step each 20 ms, without end. Once any rank has had SIGTERM, all exit with 0 after their
-// next save. Each leaves its process id in the file `working.RANK`. With an argument, a thread
-// takes the signal by `sigwait`, and no handler is installed.
+// next save. Each leaves its process id in the file `working.RANK`. After that save it makes
+// `saved.RANK`, and waits for `go`. With an argument, a thread takes the signal by `sigwait`, and
+// no handler is installed.
 #include <unistd.h>
 
 #include <array>
@@ -31,6 +32,8 @@ void work(const View& view, Checkpoints& checkpoints) {
         [&](auto done) { view.collectives().allreduce(ends, Reduce::sum, std::move(done)); });
     block_on_success([&](auto done) { checkpoints.save(++step, blocks, std::move(done)); });
   }
+  std::ofstream("saved." + std::to_string(view.channel().rank())) << step << '\n';
+  while (access("go", F_OK) != 0) std::this_thread::sleep_for(std::chrono::milliseconds(20));
 }
 
 void await_sigterm_in_a_thread() {

@@ -10,7 +10,12 @@ start log --hosts hosts --remote-start "$here/fake-ssh" --min-ranks 1 --stage so
   sh -c '[ $LANDFALL_RANK = 1 ] && exec "$@"; "$@" && sleep 4' sh ./obliger "${manner[@]}"
 within 20 have 3 'working.*' || broken "the ranks do not work"
 sleep 1.5
-kill -s TERM "$(($(ps -o ppid= "$(<working.1)")))" "$(<working.1)"
+# A save that came after the agent's notice would answer it, and the job would rightly go on without that rank.
+kill -s TERM "$(<working.1)"
+within 20 have 3 'saved.*' || broken "the ranks have not saved"
+kill -s TERM "$(($(ps -o ppid= "$(<working.1)")))"
+expect log 'has been told to end'
+touch go
 within 30 gone "$job" || bug "the job does not end: $(last log '^landfall:')"
 wait "$job"
 code=$?
