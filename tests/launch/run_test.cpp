@@ -265,7 +265,7 @@ TEST_F(RunCommand, NeverRemovesAJobFolderThatItDidNotMake) {
 
 TEST_F(RunCommand, LeavesCheckpointsInItsJobFolderForTheNextJob) {
   const auto in_the_folder = [&](const std::string& script) {
-    return run(ranks_of(1, R"(cd "$LANDFALL_JOB_DIR" && touch rank-0 && )" + script,
+    return run(ranks_of(1, R"(cd "$LANDFALL_JOB_DIR" && (umask 77; touch rank-0) && )" + script,
                         {"--job-dir", file("job")}));
   };
   EXPECT_EQ(in_the_folder("mkdir -p saves/checkpoint-1 && touch saves/checkpoint-1/seal"), 0);

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Ranks write results into the job folder, under names that Landfall has in other jobs but not in this one. They must stay.
 # CONTROL: the names have an ending.
-# Known issue: has removed
 source "$(dirname "$0")/../harness/hosts.sh"
 build program
 ending=${control:+.dat}

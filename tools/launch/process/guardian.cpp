@@ -25,7 +25,8 @@ constexpr const char* own_files =
 // Reads "+ GROUP" and "- GROUP" until the launcher is gone. A group that names a session stands for
 // all in that session, if /proc is that of this namespace. The second rm is for a file that a
 // dying rank made during the first. It waits inside the job folder, since that path may lead to
-// another job's by then. Only the default one may have been made again, after a cleaner.
+// another job's by then. Only the default one may have been made again, after a cleaner. Landfall's
+// files all begin as drafts, so one that has another mode than a new draft is the user's.
 constexpr const char* clean_up = R"sh(
 trap '' HUP INT QUIT TERM USR1 USR2 ALRM XCPU VTALRM PROF IO PWR $(seq 34 64)
 [ /proc/self -ef /proc/$$ ] && list='cat /proc/[0-9]*/stat' || list=:
@@ -39,7 +40,9 @@ is_own() { [ ! -L "$1" ] && [ "$(stat -c %u "$1")" = "$owner" ]; }
 [ "$2" != "$1/job" ] || { is_own "$1" && cd "$2"; } || set -- "$1"
 remove() {
   [ -z "$2" ] || {
-    find . -maxdepth 2 ! -type d | grep -E "$3" | xargs rm -f left-by-landfall
+    mode=$(stat -c %a "$(mktemp .draft-XXXXXX)") || mode=600
+    find . -maxdepth 2 \( -type l -name network -o -type f -perm "$mode" \) | grep -E "$3" |
+      xargs rm -f left-by-landfall
     find . -mindepth 1 -type d ! -path '*/checkpoint-*' -empty -delete
   }
   [ ! "$2" -ef . ] || rmdir -- "$2"
