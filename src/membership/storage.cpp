@@ -146,7 +146,7 @@ class MemoryStorage final : public Storage {
     };
     const auto founding = foundings_.extract(summary.members[0].run);
     if (!founding) return;
-    entries_[founding.mapped()] = summary;
+    entries_[founding.mapped()] = Entry(summary);  // A plain copy would keep the roster's memory.
     for (auto each = entries_.upper_bound(founding.mapped()); each != entries_.end(); ++each) {
       Entry& entry = each->second;
       if (entry.kind == Entry::Kind::found || entry.kind == Entry::Kind::abort) continue;

@@ -1,6 +1,7 @@
 // What a launcher's log keeps of the stages that are long over.
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include "landfall/view.hpp"
 #include "membership/desk.hpp"
@@ -16,6 +17,7 @@ class Summaries : public testing::Test {
  protected:
   void enter(const Entry& entry) {
     writer_.refresh();
+    writer_.forget_details();
     storage_->offer(writer_.length(), entry);
   }
 
@@ -74,7 +76,9 @@ TEST_F(Summaries, TakeUnderAKilobyteForAStageOfAnySize) {
   constexpr int stages = 600;  // Their entries fill several volumes.
   run_stages(10);
   const std::size_t bytes_at_first = copy_into(*storage_for_keeper({}));
+  const std::size_t heap_at_first = ::mallinfo2().uordblks;
   run_stages(stages - 10);
+  EXPECT_LE(::mallinfo2().uordblks, heap_at_first + std::size_t{stages} * 8000);
 
   Log reader(storage_for_keeper({}));
   EXPECT_LT(copy_into(reader.storage()), bytes_at_first + std::size_t{stages} * 1000);
