@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A cleaner removes a local job's default job folder while its ranks commit. The job has no recovery, and must succeed.
 # CONTROL: no cleaner.
-# Known issue: cannot (open|write to) the job folder
 source "$(dirname "$0")/../harness/hosts.sh"
 build program
 for _ in 1 2 3; do

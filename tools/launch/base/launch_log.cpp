@@ -141,16 +141,18 @@ void LaunchLog::enter_what_is_owed() {
   while (!owed_.empty() && use_log(owed_.front())) owed_.pop_front();
 }
 
-void LaunchLog::refresh() {
+bool LaunchLog::refresh() {
   enter_what_is_owed();
-  use_log([](membership::Log& log) {
+  const bool has_read = use_log([](membership::Log& log) {
     log.refresh();
     log.forget_details();
   });
-  if (job() == nullptr) return;
+  const bool is_sound = has_read || is_given_up_;
+  if (job() == nullptr) return is_sound;
   std::erase_if(own_retirements_, [this](const auto& each) {
     return each.first >= job()->size() || each.second != retirement_of(each.first);
   });
+  return is_sound;
 }
 
 bool LaunchLog::is_retired_by_others(Rank rank) const {

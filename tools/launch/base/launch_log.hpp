@@ -56,7 +56,8 @@ class LaunchLog {
   [[nodiscard]] bool lacked_room() const { return lacked_room_; }
 
   /// Reads what others have entered, and repeats any `finish` or `give_up` that has failed.
-  void refresh();
+  /// False if the job folder has given an error.
+  bool refresh();
   [[nodiscard]] const membership::History& history() const { return *log_; }
   /// The newest, or null.
   [[nodiscard]] const membership::Job* job() const {

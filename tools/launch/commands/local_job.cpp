@@ -141,7 +141,8 @@ int LocalJob::run(const Command& command, const Recovery& recovery) {
       state_->ranks, {.start = [&](Rank rank) { start(rank, command); },
                       .recovery = recovery,
                       .must_be_joined = must_be_joined(size(), state_->spec.environment, command),
-                      .log = &*state_->log});
+                      .log = &*state_->log,
+                      .mend_folder = [this] { std::ignore = state_->guardian.scratch(); }});
 }
 
 std::string LocalJob::output(Rank rank) const {

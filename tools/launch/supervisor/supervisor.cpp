@@ -34,6 +34,7 @@ Supervisor::Supervisor(Ranks& ranks, const Supervision& supervision)
       ranks_(ranks),
       start_(supervision.start),
       log_(supervision.log),
+      mend_folder_(supervision.mend_folder),
       pool_(supervision.pool),
       founders_(supervision.founders),
       on_roster_(supervision.on_roster),

@@ -26,6 +26,8 @@ struct Supervision {
   bool must_be_joined = false;  ///< See `Demands`.
   /// Where the ends of ranks are entered, if anywhere. A recovery needs one.
   LaunchLog* log = nullptr;
+  /// Called while the log's folder gives errors, as when a cleaner has taken it.
+  std::function<void()> mend_folder = [] {};
   /// Called when the newest stage's ranks have changed.
   std::function<void(const membership::Roster&)> on_roster{};
   /// Ranks then decide for themselves what to do about a failure or a signal, within Slurm's
@@ -129,6 +131,7 @@ class Supervisor {
   Ranks& ranks_;
   std::function<void(Rank)> start_;
   LaunchLog* log_;
+  std::function<void()> mend_folder_;
   Pool* pool_;
   Rank founders_;
   std::function<void(const membership::Roster&)> on_roster_;

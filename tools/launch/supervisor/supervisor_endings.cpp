@@ -75,7 +75,7 @@ bool Supervisor::waits_for_more_ends(const std::vector<Ending>& ended) {
 }
 
 void Supervisor::look_at_the_log(const std::vector<Ending>& ended) {
-  if (log_ != nullptr) log_->refresh();
+  if (log_ != nullptr && !log_->refresh()) mend_folder_();
   refresh_restarts();
   if (phase_ < Phase::terminating) look_for_abort(ended);
 }
