@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/resource.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -15,6 +13,7 @@
 #include <fstream>
 #include <tuple>
 
+#include "bootstrap/board.hpp"
 #include "bootstrap/environment.hpp"
 #include "bootstrap/text.hpp"
 #include "os/own_files.hpp"
@@ -52,16 +51,9 @@ char one_digit(unsigned number) {
   return digit;
 }
 
-/// The descriptor may have been closed, and its number used again.
-bool has_board() {
-  struct stat status {};
-  return ::fstat(board, &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink == 0 &&
-         status.st_ino == board_inode;
-}
-
 /// `opened` gets the descriptor if it is not the board's.
 int open_notes(os::Descriptor& opened) {
-  if (board >= 0) return has_board() ? board.load() : -1;
+  if (board >= 0) return BoardSlot{board, board_inode}.is_open() ? board.load() : -1;
   return (opened = os::open_own_file(path, O_RDWR | O_CREAT)).get();
 }
 
@@ -124,22 +116,6 @@ Record parse_record(std::string_view text) {
   return record;
 }
 
-/// Returns where this rank's records begin.
-off_t find_board() {
-  board = -1;
-  const std::string text = launchers_variable(notes_board_variable);
-  const std::vector<std::string_view> words = split(text, ':');
-  if (words.size() != 3) return 0;
-  board = parse_number<int>(words[0]).value_or(-1);
-  board_inode = parse_number<ino_t>(words[1]).value_or(0);
-  const std::uint64_t offset = parse_number<std::uint64_t>(words[2]).value_or(0);
-  rlimit size{};
-  ::getrlimit(RLIMIT_FSIZE, &size);
-  if (has_board() && offset + most_note_bytes <= size.rlim_cur) return static_cast<off_t>(offset);
-  board = -1;
-  return 0;
-}
-
 /// Which of the records is to be this process's. Empty for a tool of a program that is running.
 std::optional<std::size_t> choose_record(std::string_view records, bool is_alone) {
   const std::size_t count =
@@ -164,7 +140,9 @@ void take_a_record(bool is_alone) {
   path = std::getenv(notes_variable);  // NOLINT(concurrency-mt-unsafe): we never set one
   if (path == nullptr || *path == '\0') return;
   own_start = mark_of_own_start();
-  const off_t first = find_board();
+  const auto [inherited, inode, first] = BoardSlot::inherited();
+  board = inherited;
+  board_inode = inode;
   os::Descriptor opened;
   const int file = open_notes(opened);
   struct flock lock {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include "bootstrap/board.hpp"
+#include "checkpoint/waiter.hpp"
+
 namespace landfall::checkpoint {
 
 /// Flushes `std::cout` if that has a buffer of its own. No other thread than the program's may.
@@ -7,5 +10,8 @@ void flush_own_stream();
 /// Flushes this process's standard output, and syncs it if it is a file. Fails if any of it has
 /// been lost. A launcher's keeper sees to the rest of the way.
 void write_own_output();
+/// Returns once the loss of this host cannot take away unnoticed what the process has printed so
+/// far. A saved step is not done again, so nothing would print its lines a second time.
+void await_own_lines(const bootstrap::BoardSlot& slot, const Channel& node, const Waiter& waiter);
 
 }  // namespace landfall::checkpoint

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "bootstrap/board.hpp"
 #include "checkpoint/advance.hpp"
 #include "checkpoint/background.hpp"
 #include "checkpoint/capture.hpp"
@@ -102,6 +103,7 @@ class Protocol {
   Channel node_;
   Waiter waiter_;
   std::uint64_t options_hash_;
+  bootstrap::BoardSlot board_ = bootstrap::BoardSlot::inherited();
   std::optional<SharedFolder> folder_;
   const std::shared_ptr<Handover> handover_;
   const std::shared_ptr<Copies> copies_;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <csignal>
@@ -24,7 +23,7 @@ namespace {
 namespace fs = std::filesystem;
 using Kind = Message::Kind;
 
-constexpr std::int64_t bytes_a_message = 64 << 10;
+constexpr std::uint64_t bytes_a_message = 64 << 10;
 constexpr std::chrono::seconds mending_period{1};
 
 }  // namespace
@@ -82,8 +81,9 @@ void HostRanks::obey(const Message& order) {
   const auto found = children_.find(order.rank);
   if (found == children_.end() || found->second.number != order.process) return;
   if (order.kind == Kind::kill) return kill(order.rank);
-  if (order.kind == Kind::room)
-    found->second.streams.at(order.stream).room += static_cast<std::int64_t>(order.number);
+  if (order.kind == Kind::room) found->second.streams.at(order.stream).note_printed(order.number);
+  if (order.kind == Kind::debt)
+    found->second.streams.at(order.stream).excuse(wire::unpack<std::uint64_t>(order.text).value_or(0));
 }
 
 Environment HostRanks::variables_of(Rank rank, const Child& child) const {
@@ -94,7 +94,7 @@ Environment HostRanks::variables_of(Rank rank, const Child& child) const {
   if (child.number > 1 || child.order.is_successor) variables["LANDFALL_RESTARTED"] = "1";
   if (child.order.is_successor) variables[bootstrap::successor_variable] = "1";
   if (child.resumes > 0) variables["LANDFALL_STAGE"] = stage_of_resume(child.resumes);
-  if (struct stat pipe{}; ::fstat(child.streams[0].pipe.get(), &pipe) == 0)
+  if (struct stat pipe{}; ::fstat(child.streams[0].pipe(), &pipe) == 0)
     variables[output_variable] = name_of_pipe(pipe);
   if (setup_.is_task) return variables;
   variables["LANDFALL_JOB_ID"] = setup_.id_of_ranks();
@@ -125,9 +125,8 @@ void HostRanks::start(const Message& order) {
   child.resumes = order.stream;
   child.order = wire::unpack<StartOrder>(order.text).value_or(StartOrder{});
   if (refusal_ != 0) return report_end(order.rank, {128 + refusal_, refusal_});
-  for (Stream& stream : child.streams) stream.room = static_cast<std::int64_t>(order.number);
   try {
-    spawn(order.rank, child);
+    spawn(order.rank, child, order.number);
   } catch (const std::system_error& error) {
     send_output({Kind::output, order.rank, child.number, /*stream=*/1, 0,
                  fmt::format("landfall: {}\n", error.what())});
@@ -135,22 +134,22 @@ void HostRanks::start(const Message& order) {
   }
 }
 
-std::array<os::Descriptor, 2> HostRanks::open_streams(Child& child) const {
+std::array<os::Descriptor, 2> HostRanks::open_streams(Rank rank, Child& child, std::uint64_t window) const {
   std::array<os::Descriptor, 2> childs_ends;
   for (std::size_t stream = 0; stream < childs_ends.size(); ++stream) {
     Pipe pipe = Pipe::open();
     ::fcntl(pipe.reading.get(), F_SETFL, O_NONBLOCK);
     poller_.add(pipe.reading.get());
-    child.streams.at(stream).pipe = std::move(pipe.reading);
+    child.streams.at(stream).open(std::move(pipe.reading), window, notes_.slot_of(rank), stream);
     childs_ends.at(stream) = std::move(pipe.writing);
   }
   return childs_ends;
 }
 
-void HostRanks::spawn(Rank rank, Child& child) {
+void HostRanks::spawn(Rank rank, Child& child, std::uint64_t window) {
   const std::string board = notes_.clear(rank);
   for (const char* ending : {"notes", "notes.stage", "work"}) fs::remove(file_of(rank, ending));
-  const auto childs_ends = open_streams(child);
+  const auto childs_ends = open_streams(rank, child, window);
   Environment variables = variables_of(rank, child);
   variables[bootstrap::notes_board_variable] = board;
   child.process.emplace(ProcessSpec{.command = setup_.command,
@@ -165,19 +164,15 @@ void HostRanks::spawn(Rank rank, Child& child) {
 
 void HostRanks::send_output(Rank rank, Child& child, bool takes_all) {
   for (std::uint32_t index = 0; index < child.streams.size(); ++index) {
-    Stream& stream = child.streams.at(index);
-    int unread = 0;
-    if (stream.pipe) ::ioctl(stream.pipe.get(), FIONREAD, &unread);
-    for (std::int64_t left = takes_all ? unread : std::min<std::int64_t>(unread, stream.room);
-         left > 0;) {
-      std::string bytes(std::min(left, bytes_a_message), '\0');
-      const ssize_t count = ::read(stream.pipe.get(), bytes.data(), bytes.size());
-      if (count <= 0) break;
-      bytes.resize(count);
-      left -= count;
-      stream.room -= count;
+    RankStream& stream = child.streams.at(index);
+    for (std::uint64_t left = stream.due(takes_all); left > 0;) {
+      std::string bytes = stream.take(std::min(left, bytes_a_message));
+      if (bytes.empty()) break;
+      left -= bytes.size();
       send_output({Kind::output, rank, child.number, index, 0, std::move(bytes)});
     }
+    if (const auto debt = stream.new_debt(Clock::now()))
+      link_.send({Kind::debt, rank, child.number, index, debt->unsent, wire::pack(debt->end)});
   }
 }
 
@@ -202,12 +197,15 @@ void HostRanks::note_printed(const Message& room) {
 }
 
 void HostRanks::retell() {
+  for (auto& [rank, child] : children_) {
+    for (RankStream& stream : child.streams) stream.begin_term();
+  }
   for (auto& [key, unprinted] : unprinted_) {
     const auto [rank, process, stream] = key;
     const auto child = children_.find(rank);
-    const auto again = static_cast<std::int64_t>(std::exchange(unprinted.taken, 0));
+    const auto again = std::exchange(unprinted.taken, 0);
     if (child != children_.end() && child->second.number == process)
-      child->second.streams.at(stream).room -= again;
+      child->second.streams.at(stream).note_unprinted(again);
     if (!unprinted.bytes.empty())
       link_.send({Kind::output, rank, process, stream, 0, unprinted.bytes});
     if (unprinted.has_ended) link_.send({Kind::output, rank, process, stream});

@@ -7,6 +7,7 @@
 
 #include "launch/link/agent_setup.hpp"
 #include "launch/link/link.hpp"
+#include "launch/output/rank_stream.hpp"
 #include "launch/process/guardian.hpp"
 #include "launch/process/notes_board.hpp"
 #include "launch/process/process_tree.hpp"
@@ -21,7 +22,7 @@ class HostRanks {
   /// The arguments must outlive this object. It reports over `link`.
   HostRanks(const AgentSetup& setup, Link& link, const Poller& poller);
 
-  /// For the messages from `start` to `flush`, and `drainable`.
+  /// For the messages from `start` to `flush`, `drainable` and `debt`.
   void obey(const Message& order);
   /// Passes on output, and reports the processes that have stopped or ended.
   void look_after();
@@ -47,16 +48,11 @@ class HostRanks {
   [[nodiscard]] bool may_keep_copies();
 
  private:
-  struct Stream {
-    os::Descriptor pipe{};
-    std::int64_t room = 0;  ///< For so many more bytes in the supervisor's memory.
-  };
-
   struct Child {
     std::uint32_t number = 0;
     unsigned resumes = 0;
     StartOrder order{};
-    std::array<Stream, 2> streams{};
+    std::array<RankStream, 2> streams{};
     std::optional<Process> process{};
     std::vector<bootstrap::Notes::Failure> told_failures{};
     int told_to_end = 0;                            ///< See `Ending`.
@@ -78,8 +74,8 @@ class HostRanks {
   void send_output(const Message& output);
   void note_printed(const Message& room);
   /// Returns the ends for the process.
-  std::array<os::Descriptor, 2> open_streams(Child& child) const;
-  void spawn(Rank rank, Child& child);
+  std::array<os::Descriptor, 2> open_streams(Rank rank, Child& child, std::uint64_t window) const;
+  void spawn(Rank rank, Child& child, std::uint64_t window);
   [[nodiscard]] Environment variables_of(Rank rank, const Child& child) const;
   /// With `takes_all`, it ignores the room, and so sends all that is in the pipes.
   void send_output(Rank rank, Child& child, bool takes_all);

@@ -72,6 +72,7 @@ struct Message {
 
     // Both ways.
     drainable,  ///< A process of the job has said that it heeds notices.
+    debt,  ///< A save is to pass `number` unsent bytes of that stream. The supervisor repeats this.
   };
 
   Kind kind = Kind::pulse;

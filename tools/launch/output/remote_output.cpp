@@ -1,5 +1,7 @@
 #include "launch/output/remote_output.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace landfall::launch {
@@ -139,6 +141,10 @@ bool RemoteOutput::can_do_without(Place place) const {
 void RemoteOutput::take(Place place, const Message& message) {
   if (message.kind == Kind::output && message.stream < printers_.size() && !is_handing_over_)
     print(place, message);
+  if (message.kind == Kind::debt && !is_handing_over_) {
+    debts_[place][{message.rank, message.process, message.stream}] = message.number;
+    agents_.send(place, message);
+  }
   if (message.kind == Kind::ended) {
     std::erase_if(unended_[place], [&](const auto& each) {
       return each.first == message.rank && each.second <= message.process;
@@ -152,6 +158,12 @@ void RemoteOutput::take(Place place, const Message& message) {
 
 void RemoteOutput::end_lines_of(Place place) {
   unended_.erase(place);
+  for (const auto& [stream, bytes] : std::exchange(debts_[place], {})) {
+    if (bytes == 0) continue;
+    lacks_results_ = true;
+    say(fmt::format("the output was held up, and {} bytes that rank {} printed before a save are "
+                    "lost with its agent", bytes, std::get<0>(stream)));
+  }
   // The question is lost with the link, so the next agent there is asked anew.
   for (auto& [view, flush] : flushes_) flush.has_answered.erase(place);
   for (auto& [stream, lines] : std::exchange(lines_[place], {}))
@@ -165,6 +177,9 @@ void RemoteOutput::print(Place place, const Message& output) {
   if (lines == all.end()) lines = all.emplace(key, label_of(output.rank, place)).first;
   std::string text = lines->second.add(output.text);
   if (output.text.empty()) all.erase(lines);
+  if (const auto debt = debts_[place].find(key); debt != debts_[place].end())
+    debt->second -= std::min<std::uint64_t>(debt->second, output.text.size());
+  if (output.text.empty()) debts_[place].erase(key);
   ++unanswered_[place];
   const Message room{Kind::room, output.rank, output.process, output.stream, output.text.size()};
   auto then = [this, place, room] {

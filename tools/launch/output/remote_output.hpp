@@ -69,6 +69,8 @@ class RemoteOutput {
 
  private:
   using Wait = FolderCopies::Wait;
+  /// A rank, its process and the stream.
+  using StreamName = std::tuple<Rank, std::uint32_t, std::uint32_t>;
 
   struct Flush {
     enum class Step : std::uint8_t { gathering, writing, written, cleared };
@@ -88,8 +90,9 @@ class RemoteOutput {
   void print(Place place, const Message& output);
 
   Agents& agents_;
-  /// By place, and then by rank, process and stream.
-  std::map<Place, std::map<std::tuple<Rank, std::uint32_t, std::uint32_t>, Lines>> lines_;
+  std::map<Place, std::map<StreamName, Lines>> lines_;
+  /// Bytes that were printed before a save, and have yet to come.
+  std::map<Place, std::map<StreamName, std::uint64_t>> debts_;
   std::map<Place, std::size_t> unanswered_;  ///< Counts its messages of output.
   std::map<Place, std::map<Rank, std::uint32_t>> unended_;
   bool is_lasting_ = false;

@@ -11,22 +11,27 @@
 namespace landfall::launch {
 namespace {
 
+using bootstrap::BoardSlot;
 using bootstrap::most_note_bytes;
 
-off_t offset_of(Rank rank) { return static_cast<off_t>(rank * most_note_bytes); }
+off_t offset_of(Rank rank) { return static_cast<off_t>(rank * BoardSlot::bytes); }
 
 }  // namespace
 
 NotesBoard::NotesBoard() : board_(::memfd_create("landfall-notes", MFD_CLOEXEC)) {}
 
+BoardSlot NotesBoard::slot_of(Rank rank) const {
+  struct stat status {};
+  ::fstat(board_.get(), &status);
+  return {board_.get(), status.st_ino, offset_of(rank)};
+}
+
 std::string NotesBoard::clear(Rank rank) {
   from_files_.erase(rank);
-  struct stat status {};
-  if (::fstat(board_.get(), &status) != 0 ||
-      ::fallocate(board_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset_of(rank),
-                  most_note_bytes) != 0)
+  const auto [file, inode, offset] = slot_of(rank);
+  if (::fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, BoardSlot::bytes) != 0)
     return {};
-  return fmt::format("{}:{}:{}", board_.get(), status.st_ino, offset_of(rank));
+  return fmt::format("{}:{}:{}", file, inode, offset);
 }
 
 bootstrap::Notes NotesBoard::read(Rank rank, const std::filesystem::path& file) {

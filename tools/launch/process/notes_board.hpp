@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <map>
 
-#include "bootstrap/notes.hpp"
+#include "bootstrap/board.hpp"
 #include "landfall/types.hpp"
 #include "os/descriptor.hpp"
 
@@ -16,6 +16,7 @@ class NotesBoard {
 
   /// For ranks to inherit. -1 if none could be had.
   [[nodiscard]] int descriptor() const { return board_.get(); }
+  [[nodiscard]] bootstrap::BoardSlot slot_of(Rank rank) const;
   /// For the rank's next process. Returns its `notes_board_variable`.
   std::string clear(Rank rank);
   /// A cleaner that takes the file takes nothing that has been read.
