@@ -6,19 +6,48 @@ namespace landfall::checkpoint {
 
 using namespace std::chrono_literals;
 
-void Disk::run(const std::string& path, Function<void(Errand&)> work) {
+Chore::~Chore() {
+  if (!state_) return;
+  state_->errand.abandon();
+  const std::scoped_lock lock(state_->mutex);
+  // The thread ends by itself, if ever its work does.
+  if (!state_->outcome) thread_->run_at({}, [thread = thread_] {});
+}
+
+Chore Disk::begin(const std::string& path, Function<void(Errand&)> work) {
+  waiter_.require_view();
+  if (const auto last = last_.lock()) {
+    const std::scoped_lock lock(last->mutex);
+    if (!last->outcome) thread_.reset();
+  }
   if (!thread_) thread_ = std::make_shared<store::SideThread>("lf-disk");
-  const auto errand = std::make_shared<Errand>();
-  errand->reach(path);
-  const auto start = [&](Callback done) {
-    thread_->run_at({}, [errand, work = std::move(work), done = std::move(done)]() mutable {
-      done({.error = error_of([&] { work(*errand); })});
-    });
+  Chore chore(thread_);
+  last_ = chore.state_;
+  chore.state_->errand.reach(path);
+  thread_->run_at({}, [state = chore.state_, work = std::move(work)]() mutable {
+    const Error error = error_of([&] { work(state->errand); });
+    std::unique_lock lock(state->mutex);
+    state->outcome = error;
+    Callback done = std::move(state->when_done);
+    lock.unlock();
+    if (done) done({.error = error});
+  });
+  return chore;
+}
+
+void Disk::await(const Chore& chore) {
+  Chore::State& state = *chore.state_;
+  const auto watch = [&](Callback done) {
+    std::unique_lock lock(state.mutex);
+    const std::optional<Error> outcome = state.outcome;
+    if (!outcome) return void(state.when_done = std::move(done));
+    lock.unlock();
+    done({.error = *outcome});
   };
 
   Clock::time_point warned_of{};
   const auto warn_if_stuck = [&] {
-    const auto [file, since] = errand->progress();
+    const auto [file, since] = state.errand.progress();
     const Clock::time_point now = Clock::now();
     if (now - since >= detail::warn_after_of(node_) && std::exchange(warned_of, since) != since) {
       detail::log_warning(
@@ -28,16 +57,7 @@ void Disk::run(const std::string& path, Function<void(Errand&)> work) {
     }
     return now + 1s;
   };
-
-  try {
-    waiter_.await_in_view(start, warn_if_stuck);
-  } catch (...) {
-    errand->abandon();
-    // The thread ends by itself, if ever its work does.
-    const auto thread = std::move(thread_);
-    thread->run_at({}, [thread] {});
-    throw;
-  }
+  waiter_.await_in_view(watch, warn_if_stuck);
 }
 
 }  // namespace landfall::checkpoint

@@ -143,4 +143,20 @@ class SharedFolder {
   bool has_warned_of_leftover_ = false;
 };
 
+template <typename Work>
+auto SharedFolder::on_disk(Work work) {
+  using Result = std::invoke_result_t<Work, const Folder&, Errand&>;
+  if constexpr (std::is_void_v<Result>) {
+    disk_.run(path_, [folder = Folder(path_, subject_), work = std::move(work)](Errand& errand) {
+      work(folder, errand);
+    });
+  } else {
+    const auto result = std::make_shared<Result>();
+    on_disk([result, work = std::move(work)](const Folder& folder, Errand& errand) {
+      *result = work(folder, errand);
+    });
+    return Result(std::move(*result));
+  }
+}
+
 }  // namespace landfall::checkpoint

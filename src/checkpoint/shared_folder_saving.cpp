@@ -1,0 +1,153 @@
+// The part of `SharedFolder` that writes a checkpoint.
+#include "checkpoint/files.hpp"
+#include "checkpoint/shared_folder.hpp"
+
+namespace landfall::checkpoint {
+
+/// They would take a save's room.
+void SharedFolder::remove_outdated(Survey& found) {
+  if (found.outdated.empty()) return;
+  on_disk([](const Folder& folder, Errand&) { folder.flush(); });
+  try_to_remove(std::exchange(found.outdated, {}));
+}
+
+void SharedFolder::remove_spent_bars(const Survey& found) {
+  std::vector<Entry> spent = found.bars;
+  std::erase_if(spent, [&](const Entry& bar) {
+    return std::ranges::count(found.drafts, bar.nonce, &Entry::nonce) > 0;
+  });
+  try_to_remove(spent);
+}
+
+void SharedFolder::make_draft(const Group& group, const Label& label) {
+  Survey found = survey_as_owner(group);  // A run that has lost the folder changes nothing.
+  const auto make = [&] {
+    on_disk([label](const Folder& folder, Errand&) { folder.make_draft(label); });
+  };
+  if (error_of(make)) {
+    // What a killed save has left may fill the disk, or the user's quota of files.
+    try_to_remove(found.drafts);
+    remove_outdated(found);
+    make();
+  }
+  draft_ = Entry::draft_of(label);
+  if (!has_flushed_parents_) disk_.run(path_, [path = path_](Errand&) { flush_parents(path); });
+  has_flushed_parents_ = true;
+}
+
+std::uint64_t SharedFolder::claim(Group& group, const Label& label) {
+  Survey found;
+  group.by_leader([&] {
+    make_draft(group, label);
+    // Each saver makes its draft before it looks, so of any two, one sees the other's.
+    found = survey_as_owner(group);
+    if (found.has_barred(draft_)) fail_as_taken_in_save();
+    std::erase(found.drafts, draft_);
+  });
+  // This also proves that the view outlasted the listing, which so has no later view's draft.
+  group.together([&] {
+    const bool sees_draft = on_disk([label](const Folder& folder, Errand&) {
+      folder.refresh();
+      if (folder.has(Entry::draft_of(label))) return true;
+      folder.make();  // NFSv3 may still believe that the folder is missing, if it came so soon.
+      return folder.has(Entry::draft_of(label));
+    });
+    if (!sees_draft) fail_as_unseen(group);
+  });
+  by_leader_with_help(group, [&] {
+    if (!found.drafts.empty()) {
+      remove_drafts(found, Flush::no);
+      found = survey_as_owner(group);  // One of them may have been published first.
+    }
+    remove_outdated(found);
+    remove_spent_bars(found);
+  });
+  history_ = found.newest.number > 0 ? found.origin.history : run_ | 1;
+  lineage_ = found.lineage;
+  if (found.newest.number > 0 && !is_own(found, group))
+    lineage_.add({.first = found.newest.number + 1, .run = std::uint64_t{run_} + 1});
+  previous_ = std::move(found.outdated);
+  previous_starts_ = std::move(found.starts);
+  if (found.newest.number > 0) previous_.push_back(found.newest);
+  const std::uint64_t highest = std::max(found.newest.number, known_.number);
+  return group.reduce(std::vector{highest}, Reduce::max).front();
+}
+
+Label SharedFolder::write(Group& group, Label label, Share share,
+                          const std::function<void()>& after_reading,
+                          std::shared_ptr<const std::atomic<bool>> is_called_off) {
+  most_parts_ = std::max(most_parts_, label.parts);
+  has_tried_to_save_ = true;
+  interrupted_ = label.nonce;
+  with_a_second_opinion(group, [&] {
+    write_and_publish(group, label, std::move(share), after_reading, std::move(is_called_off));
+  });
+  interrupted_ = 0;
+  base_ = Entry::of(label);
+  note_saved(label);
+  note_whole(label);
+  return label;
+}
+
+void SharedFolder::write_and_publish(Group& group, Label& label, Share share,
+                                     const std::function<void()>& after_reading,
+                                     std::shared_ptr<const std::atomic<bool>> is_called_off) {
+  const std::vector<PartId> checked = std::move(share.checked);
+  try {
+    label.sequence = claim(group, label) + 1;
+    group.together([&] {
+      if (share.parts.empty() && !group.leads()) return after_reading();
+      const Origin origin{writer_in(group), history_};
+      on_disk([label, origin, lineage = lineage_, is_called_off, share = std::move(share),
+               seals = group.leads()](const Folder& folder, Errand& errand) {
+        errand.heed(is_called_off);
+        for (const PartId part : share.parts)
+          folder.write(label, part, share.blocks_of(part), errand);
+        if (seals) folder.write_seal(label, origin, lineage, errand);
+        folder.flush_draft(label);
+      });
+      after_reading();
+    });
+    group.together([&] {
+      if (checked.empty()) return;
+      on_disk([label, checked](const Folder& folder, Errand& errand) {
+        folder.require_written(label, checked, errand);
+      });
+    });
+    group.by_leader([&] {
+      // After the loss of a checkpoint the number skips, and a bar would have another.
+      const std::uint64_t next = previous_.empty() ? 1 : previous_.back().number + 1;
+      if (label.sequence != next && survey().has_barred(draft_)) fail_as_taken_in_save();
+      on_disk([label](const Folder& folder, Errand& errand) { folder.publish(label, errand); });
+    });
+  } catch (const Exception& error) {
+    if (is_agreed(error.code())) give_up(group, label);
+    throw;
+  }
+}
+
+/// If the draft was taken away, that is the cause of whatever has failed.
+void SharedFolder::give_up(Group& group, const Label& label) {
+  by_leader_with_help(group, [&] {
+    if (draft_ != Entry::draft_of(label)) return;
+    const bool was_taken = on_disk([label](const Folder& folder, Errand&) {
+      return !folder.has(Entry::draft_of(label)) && !folder.has(Entry::of(label));
+    });
+    const bool is_barred = on_disk(
+        [label](const Folder& folder, Errand&) { return folder.is_barred(Entry::of(label)); });
+    if (!was_taken) try_to_remove({draft_});
+    if (!was_taken && !is_barred) return;
+    survey_as_owner(group);
+    fail_as_taken_in_save();
+  });
+}
+
+void SharedFolder::remove_previous(Group& group) {
+  by_leader_with_help(group, [&] {
+    try_to_remove(previous_);
+    const Error error = error_of([&] { remove_starts(previous_starts_, Flush::no); });
+    is_agreed(error.code) ? warn_of_leftover(error) : throw_if(error);
+  });
+}
+
+}  // namespace landfall::checkpoint
