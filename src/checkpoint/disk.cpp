@@ -11,7 +11,12 @@ Chore::~Chore() {
   state_->errand.abandon();
   const std::scoped_lock lock(state_->mutex);
   // The thread ends by itself, if ever its work does.
-  if (!state_->outcome) thread_->run_at({}, [thread = thread_] {});
+  if (!state_->outcome) error_of([this] { thread_->run_at({}, [thread = thread_] {}); });
+}
+
+bool Chore::is_stuck_for(Clock::duration time) const {
+  const std::scoped_lock lock(state_->mutex);
+  return !state_->outcome && Clock::now() - state_->errand.progress().at > time;
 }
 
 Chore Disk::begin(const std::string& path, Function<void(Errand&)> work) {
@@ -35,7 +40,7 @@ Chore Disk::begin(const std::string& path, Function<void(Errand&)> work) {
   return chore;
 }
 
-void Disk::await(const Chore& chore) {
+void Disk::await(const Chore& chore, const std::atomic<bool>* is_called_off) {
   Chore::State& state = *chore.state_;
   const auto watch = [&](Callback done) {
     std::unique_lock lock(state.mutex);
@@ -48,6 +53,8 @@ void Disk::await(const Chore& chore) {
   Clock::time_point warned_of{};
   const auto warn_if_stuck = [&] {
     const auto [file, since] = state.errand.progress();
+    if (is_called_off != nullptr && *is_called_off)
+      fail(ErrorCode::try_again, "the work on {} was called off", file);
     const Clock::time_point now = Clock::now();
     if (now - since >= detail::warn_after_of(node_) && std::exchange(warned_of, since) != since) {
       detail::log_warning(

@@ -17,6 +17,8 @@ class Chore {
   /// Abandons the work, so it reads none of the program's blocks afterwards.
   ~Chore();
 
+  [[nodiscard]] bool is_stuck_for(Clock::duration time) const;
+
  private:
   friend class Disk;
 
@@ -41,8 +43,9 @@ class Disk {
 
   /// `work` may outlive the result, so it must own what it uses. It begins at `path`.
   [[nodiscard]] Chore begin(const std::string& path, Function<void(Errand&)> work);
-  /// Throws what the work throws, or as `Waiter::require_view` does.
-  void await(const Chore& chore);
+  /// Throws what the work throws, or as `Waiter::require_view` does. It also stops waiting, with
+  /// `try_again`, within a second of `is_called_off` being set.
+  void await(const Chore& chore, const std::atomic<bool>* is_called_off = nullptr);
   void run(const std::string& path, Function<void(Errand&)> work) {
     await(begin(path, std::move(work)));
   }

@@ -33,8 +33,9 @@ void fail_to(std::string_view verb, const fs::path& path, int number) {
 
 void write_file(const fs::path& path, ImageSource image, Errand& errand) {
   errand.reach(path);
+  // An earlier writer of this file may wake at any time. It has the same bytes, and must cut none.
   os::Descriptor file(
-      TEMP_FAILURE_RETRY(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666)));
+      TEMP_FAILURE_RETRY(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666)));
   if (!file) fail_to("write", path);
   std::vector<std::byte> buffer(std::min(piece_bytes, image.left()));
   while (image.left() > 0) {

@@ -67,7 +67,7 @@ Protocol::Protocol(const Channel& node, const Waiter& waiter, const CheckpointOp
   if (every.count() < 0 || (every.count() > 0 && options.folder.empty()))
     fail(ErrorCode::invalid_argument, "`folder_every` needs a `folder`, and cannot be negative");
   if (!options.folder.empty()) folder_.emplace(node, waiter, options);
-  if (every.count() > 0) background_.emplace(node, *folder_, every);
+  if (every.count() > 0) background_.emplace(node, *folder_, copies_, every);
 }
 
 Restored Protocol::restore(const View& view, const std::vector<PartId>& parts) {
@@ -95,7 +95,8 @@ Restored Protocol::try_to_restore(const View& view, std::vector<PartId> parts) {
   if (stage_ != Stage::finished && (!group_ || group_->view().number() != view.number())) {
     stage_ = Stage::outside;
     has_served_ = true;
-    if (background_) background_->stop();
+    if (background_) background_->await();  // The view has ended, and so must its thread's wait.
+    has_looked_for_a_write_ = false;
     advance_.stop();
     if (uses_memory()) handover_->serve(view);
     group_.emplace(view, waiter_);
@@ -116,7 +117,8 @@ Restored Protocol::try_to_restore(const View& view, std::vector<PartId> parts) {
   std::ranges::set_union(parts, std::exchange(restored_, {}), std::back_inserter(restored_));
   parts_.note_restored(*group_, last_, parts);
   if (last_.sequence == 0) return {};
-  if (background_ && !is_last_in_folder_) make_up_for_a_write();
+  if (background_ && !is_last_in_folder_ && !std::exchange(has_looked_for_a_write_, true))
+    make_up_for_a_write();
   return {.state = Restored::State::saved,
           .step = last_.step,
           .blocks = std::move(blocks),
@@ -138,6 +140,7 @@ std::vector<RestoredBlock> Protocol::read_from_either_level(const std::vector<Pa
       is_last_in_folder_ = true;
     }
   }
+  if (background_) background_->stop();
   const bool is_news = !is_last_settled_;
   std::vector<RestoredBlock> blocks = locate_and_read(parts);
   if (loss_in_memory_ && last_.sequence == 0) {
@@ -370,7 +373,9 @@ Protocol::Outlook Protocol::save_in_folder(Save& save) {
   for (SavedBlock& block : plan.share.blocks) {
     if (block.pinned) pins.push_back(std::move(block.pinned));
   }
-  adopt(folder_->write(*group_, plan.label, std::move(plan.share), save.release));
+  Draft draft{plan.label};
+  folder_->write(*group_, draft, std::move(plan.share), save.release);
+  adopt(draft.label);
   Outlook outlook = agree_on_outlook();
   throw_if(commit({last_.sequence, note_of(saved_note, last_)}));
   folder_->remove_previous(*group_);
@@ -418,17 +423,18 @@ Protocol::Outlook Protocol::save_in_memory(Save& save) {
   if (!outlook.is_change_due) advance_.offer(*group_, last_, captured.unchanged_over_changed);
   if (!background_) return outlook;
 
+  has_looked_for_a_write_ = true;
   outlook.has_skipped_the_folder = true;
   // A run that has lost its folder must hear of it, so its saves wait for the folder's answer.
   const bool insists = save.to_folder || status.is_refused;
   if (!insists && !outlook.may_job_end) {
     owes_a_write_ = !status.is_early && outlook.is_change_due;
     if (!status.is_busy && !status.is_early && !outlook.is_change_due)
-      start_a_write(plan, std::move(kept));
+      background_->start(*group_, plan, status.was_cut);
     return outlook;
   }
   owes_a_write_ = false;
-  const std::optional<Error> outcome = write_and_wait(plan, std::move(kept), insists);
+  const std::optional<Error> outcome = write_and_wait(plan, insists, status.was_cut);
   if (!outcome) return outlook;
   // Ranks that come can only help, so they need not wait for a folder that fails.
   const bool only_grows = outlook.is_change_due && outlook.leaving.empty();
@@ -439,39 +445,19 @@ Protocol::Outlook Protocol::save_in_memory(Save& save) {
   return outlook;
 }
 
-/// The plan is for the last checkpoint, though maybe under another nonce.
-void Protocol::start_a_write(const Plan& plan, KeptParts kept) {
-  background_->start(*group_, plan, std::move(kept),
-                     [copies = copies_, nonce = last_.nonce] { copies->note_in_folder(nonce); });
-}
-
-/// Otherwise a job whose every save answers a notice would never write its folder.
+/// Otherwise a job whose members change often would never write its folder.
 void Protocol::make_up_for_a_write() {
   const unsigned owes = std::exchange(owes_a_write_, false) ? 1 : 0;
-  if (group_->reduce(std::vector{owes}, Reduce::max).front() == 0) return;
-  // A member that has restored a part writes it, so they share the work as in a save.
-  const auto members = static_cast<Seat>(group_->view().members().size());
-  KeptParts kept = copies_->parts_of(last_);
-  std::vector<Seat> writers(last_.parts, UINT32_MAX);
-  for (const auto& [part, each] : kept)
-    writers[part] = group_->seat() + (std::ranges::binary_search(restored_, part) ? 0 : members);
-  writers = group_->reduce(std::move(writers), Reduce::min);
-  Plan plan{last_};
-  plan.label.nonce = group_->leaders(new_nonce());
-  for (PartId part = 0; part < last_.parts; ++part) {
-    const Seat writer = writers[part] % members;
-    if (writer == group_->seat()) plan.share.parts.push_back(part);
-    if (writer != group_->seat()) kept.erase(part);
-    if (group_->hosts().partner_of(writer) == group_->seat()) plan.share.checked.push_back(part);
-  }
-  start_a_write(plan, std::move(kept));
+  if (background_->take_up(*group_)) return;
+  if (group_->reduce(std::vector{owes}, Reduce::max).front() != 0)
+    background_->start_after_restore(*group_, last_, restored_);
 }
 
 /// Gives nothing if the job has become sure to go on first. The write then goes on by itself.
-std::optional<Error> Protocol::write_and_wait(const Plan& plan, KeptParts kept, bool insists) {
+std::optional<Error> Protocol::write_and_wait(const Plan& plan, bool insists, bool was_cut) {
   background_->call_off();
   if (!await_background(insists)) return std::nullopt;
-  start_a_write(plan, std::move(kept));
+  background_->start(*group_, plan, was_cut);
   if (!await_background(insists)) return std::nullopt;
   return background_->await();
 }
@@ -566,6 +552,7 @@ void Protocol::finish() {
 
 /// The final commit comes last, since nothing after it can fail the job or is sure to happen.
 void Protocol::conclude() {
+  if (background_) background_->stop();
   if (folder_) folder_->remove_all(*group_, final_base_);
   commit_patiently({final_commit});
   stage_ = Stage::finished;

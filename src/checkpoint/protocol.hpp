@@ -85,10 +85,9 @@ class Protocol {
   // These return what the save has made ready for.
   Outlook save_in_folder(Save& save);
   Outlook save_in_memory(Save& save);
-  std::optional<Error> write_and_wait(const Plan& plan, KeptParts kept, bool insists);
+  std::optional<Error> write_and_wait(const Plan& plan, bool insists, bool was_cut);
   bool await_background(bool insists);
   void log_standing();
-  void start_a_write(const Plan& plan, KeptParts kept);
   void make_up_for_a_write();
   void keep_on_two_hosts(const Label& label, const Captured& captured,
                          std::span<const Rank> leaving);
@@ -116,6 +115,7 @@ class Protocol {
   Label last_{};  ///< The checkpoint that counts. Its sequence is 0 if there is none.
   bool is_last_in_folder_ = false;
   bool owes_a_write_ = false;  ///< One was due at a save that ended its view.
+  bool has_looked_for_a_write_ = false;  ///< In this view, so that one may be under way.
   /// Why this view's checkpoint comes from the folder, though the log names one in memory.
   Error loss_in_memory_{};
   std::uint64_t logged_sequence_ = 0;  ///< The next save's must be higher, even after that.

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <list>
+#include <set>
 #include <vector>
 
 #include "checkpoint/disk.hpp"
@@ -21,6 +23,20 @@ struct Standing {
     return {std::max(one.start, other.start), std::max(one.base, other.base),
             std::max(one.has_saved, other.has_saved)};
   }
+};
+
+/// One member's side of a write to the folder. If the view ends amid it, its files are written on,
+/// and a later view with the same leader can take it up.
+struct Draft {
+  enum class Stage : std::uint8_t { unclaimed, claimed, written };
+
+  Label label{};  ///< From `claimed` on, it has its final sequence number.
+  Stage stage = Stage::unclaimed;
+  bool is_taken_up = false;
+  bool is_sealed_here = false;
+  std::set<PartId> begun{};  ///< By this member.
+  std::list<Chore> chores{};
+  bool is_being_published = false;  ///< By the last of those.
 };
 
 /// What the members of one run do to their folder together. All call these in the same order, and
@@ -51,11 +67,11 @@ class SharedFolder {
   std::vector<RestoredBlock> read(const Label& label, const std::vector<PartId>& parts);
   std::vector<PartId> with_blocks(const Label& label, const std::vector<PartId>& parts);
 
-  /// Makes the checkpoint the folder's newest. The result has its final sequence number.
-  /// `after_reading` runs once this member needs its blocks no more, and may throw to fail the
-  /// save. So does setting `is_called_off`, while some member has bytes left to write.
-  Label write(Group& group, Label label, Share share, const std::function<void()>& after_reading,
-              std::shared_ptr<const std::atomic<bool>> is_called_off = nullptr);
+  /// Makes the checkpoint the folder's newest. The share's blocks must outlive the draft.
+  /// `after_reading` runs once this member needs them no more, and may throw to fail the save. So
+  /// does setting `is_called_off`, while some member has bytes left to write.
+  void write(Group& group, Draft& draft, Share share, const std::function<void()>& after_reading,
+             const std::shared_ptr<const std::atomic<bool>>& is_called_off = nullptr);
   /// Removes the checkpoint or start whose place the last `write` has taken.
   void remove_previous(Group& group);
 
@@ -99,9 +115,9 @@ class SharedFolder {
   void make_draft(const Group& group, const Label& label);
   /// Shuts out all other saves that are under way, and returns the highest number in use.
   std::uint64_t claim(Group& group, const Label& label);
-  void write_and_publish(Group& group, Label& label, Share share,
-                         const std::function<void()>& after_reading,
-                         std::shared_ptr<const std::atomic<bool>> is_called_off);
+  void begin_files(const Group& group, Draft& draft, Share share,
+                   std::shared_ptr<const std::atomic<bool>> is_called_off);
+  void begin_publishing(Draft& draft);
   void give_up(Group& group, const Label& label);
   /// As `Group::by_leader`. What the step removes is only withdrawn, and then all members delete
   /// its files together.

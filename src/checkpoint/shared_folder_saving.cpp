@@ -31,8 +31,6 @@ void SharedFolder::make_draft(const Group& group, const Label& label) {
     make();
   }
   draft_ = Entry::draft_of(label);
-  if (!has_flushed_parents_) disk_.run(path_, [path = path_](Errand&) { flush_parents(path); });
-  has_flushed_parents_ = true;
 }
 
 std::uint64_t SharedFolder::claim(Group& group, const Label& label) {
@@ -73,57 +71,91 @@ std::uint64_t SharedFolder::claim(Group& group, const Label& label) {
   return group.reduce(std::vector{highest}, Reduce::max).front();
 }
 
-Label SharedFolder::write(Group& group, Label label, Share share,
-                          const std::function<void()>& after_reading,
-                          std::shared_ptr<const std::atomic<bool>> is_called_off) {
+void SharedFolder::write(Group& group, Draft& draft, Share share,
+                         const std::function<void()>& after_reading,
+                         const std::shared_ptr<const std::atomic<bool>>& is_called_off) {
+  using enum Draft::Stage;
+  Label& label = draft.label;
   most_parts_ = std::max(most_parts_, label.parts);
   has_tried_to_save_ = true;
   interrupted_ = label.nonce;
+  const std::vector<PartId> checked = std::move(share.checked);
+  const auto await_chores = [&] {
+    // One of an earlier view may hang on a mount that has since been replaced.
+    for (; !draft.chores.empty(); draft.chores.pop_front())
+      disk_.await(draft.chores.front(), draft.is_taken_up ? is_called_off.get() : nullptr);
+  };
+  const auto take_steps = [&] {
+    if (draft.stage == unclaimed) {
+      label.sequence = claim(group, label) + 1;
+      draft.stage = claimed;
+    }
+    if (draft.stage == claimed) {
+      group.together([&] {
+        begin_files(group, draft, std::move(share), is_called_off);
+        await_chores();
+        has_flushed_parents_ = has_flushed_parents_ || group.leads();
+        after_reading();
+      });
+      group.together([&] {
+        if (checked.empty()) return;
+        on_disk([label, checked](const Folder& folder, Errand& errand) {
+          folder.require_written(label, checked, errand);
+        });
+      });
+      draft.stage = written;
+    }
+    group.by_leader([&] {
+      begin_publishing(draft);
+      await_chores();
+    });
+  };
   with_a_second_opinion(group, [&] {
-    write_and_publish(group, label, std::move(share), after_reading, std::move(is_called_off));
+    const Error error = error_of(take_steps);
+    if (is_agreed(error.code)) {
+      draft.stage = unclaimed;
+      draft.chores.clear();
+      give_up(group, label);
+    }
+    throw_if(error);
   });
   interrupted_ = 0;
   base_ = Entry::of(label);
   note_saved(label);
   note_whole(label);
-  return label;
 }
 
-void SharedFolder::write_and_publish(Group& group, Label& label, Share share,
-                                     const std::function<void()>& after_reading,
-                                     std::shared_ptr<const std::atomic<bool>> is_called_off) {
-  const std::vector<PartId> checked = std::move(share.checked);
-  try {
-    label.sequence = claim(group, label) + 1;
-    group.together([&] {
-      if (share.parts.empty() && !group.leads()) return after_reading();
-      const Origin origin{writer_in(group), history_};
-      on_disk([label, origin, lineage = lineage_, is_called_off, share = std::move(share),
-               seals = group.leads()](const Folder& folder, Errand& errand) {
-        errand.heed(is_called_off);
-        for (const PartId part : share.parts)
-          folder.write(label, part, share.blocks_of(part), errand);
-        if (seals) folder.write_seal(label, origin, lineage, errand);
-        folder.flush_draft(label);
-      });
-      after_reading();
-    });
-    group.together([&] {
-      if (checked.empty()) return;
-      on_disk([label, checked](const Folder& folder, Errand& errand) {
-        folder.require_written(label, checked, errand);
-      });
-    });
-    group.by_leader([&] {
-      // After the loss of a checkpoint the number skips, and a bar would have another.
-      const std::uint64_t next = previous_.empty() ? 1 : previous_.back().number + 1;
-      if (label.sequence != next && survey().has_barred(draft_)) fail_as_taken_in_save();
-      on_disk([label](const Folder& folder, Errand& errand) { folder.publish(label, errand); });
-    });
-  } catch (const Exception& error) {
-    if (is_agreed(error.code())) give_up(group, label);
-    throw;
-  }
+void SharedFolder::begin_files(const Group& group, Draft& draft, Share share,
+                               std::shared_ptr<const std::atomic<bool>> is_called_off) {
+  std::erase_if(share.parts, [&](PartId part) { return draft.begun.contains(part); });
+  const bool seals = group.leads() && !draft.is_sealed_here;
+  if (share.parts.empty() && !seals) return;
+  std::set<PartId> begun(share.parts.begin(), share.parts.end());
+  auto work = [folder = Folder(path_, subject_), label = draft.label, share = std::move(share),
+               origin = Origin{writer_in(group), history_}, lineage = lineage_, seals,
+               below = seals && !has_flushed_parents_ ? path_ : std::filesystem::path(),
+               is_called_off = std::move(is_called_off)](Errand& errand) {
+    errand.heed(is_called_off);
+    for (const PartId part : share.parts) folder.write(label, part, share.blocks_of(part), errand);
+    if (seals) folder.write_seal(label, origin, lineage, errand);
+    folder.flush_draft(label);
+    if (!below.empty()) flush_parents(below);
+  };
+  draft.chores.push_back(disk_.begin(path_, std::move(work)));
+  draft.begun.merge(begun);
+  draft.is_sealed_here = draft.is_sealed_here || seals;
+}
+
+void SharedFolder::begin_publishing(Draft& draft) {
+  if (draft.is_being_published) return;
+  // After the loss of a checkpoint the number skips, and a bar would have another.
+  const std::uint64_t next = previous_.empty() ? 1 : previous_.back().number + 1;
+  if (draft.label.sequence != next && survey().has_barred(draft_)) fail_as_taken_in_save();
+  draft.chores.push_back(disk_.begin(
+      path_, [folder = Folder(path_, subject_), label = draft.label](Errand& errand) {
+        folder.publish(label, errand);
+      }));
+  draft.is_being_published = true;
 }
 
 /// If the draft was taken away, that is the cause of whatever has failed.
