@@ -341,7 +341,9 @@ void Desk::decide(Clock::time_point now) {
       }
       if (!seat.mandate.is_sure()) return std::nullopt;
       std::optional<Entry> entry = seat.mandate.permit(seat.arbiter.decide(now, wait), now);
-      return entry && seat.last_copies.hold_back(*entry, now) ? std::nullopt : entry;
+      if (!entry || !seat.last_copies.hold_back(*entry, now)) return entry;
+      awaits_copies_until_ = now + longest_silence;
+      return std::nullopt;
     };
     const std::uint64_t round = seat.arbiter.round();
     log_.append([&] { return watching(seat.mandate, next_entry); });

@@ -52,6 +52,8 @@ class Desk {
   [[nodiscard]] bool is_settled(const Job& job) const;
   /// As `LastCopies::may_miss_a_part`, for any job.
   [[nodiscard]] bool misses_a_part(Clock::time_point now) const;
+  /// Whether it holds a retirement back for that, or did a moment ago.
+  [[nodiscard]] bool awaits_copies(Clock::time_point now) const { return now < awaits_copies_until_; }
   [[nodiscard]] bool may_announce(const Job& job) const;
   [[nodiscard]] std::uint64_t identity() const { return identity_; }
   [[nodiscard]] const Log& log() const { return log_; }
@@ -101,6 +103,7 @@ class Desk {
   std::uint64_t identity_;
   DeskSettings settings_;
   Clock::time_point has_spares_until_{};
+  Clock::time_point awaits_copies_until_{};
   std::uint64_t turns_of_events_ = 0;
   /// When the present run of reports that fit no log began, and how long the log was then.
   std::optional<Clock::time_point> strangers_since_;

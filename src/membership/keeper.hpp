@@ -57,6 +57,7 @@ class Keeper {
   [[nodiscard]] bool is_obsolete() const { return is_obsolete_; }
   /// See `LastCopies`.
   [[nodiscard]] bool misses_a_part() const { return desk_.misses_a_part(Clock::now()); }
+  [[nodiscard]] bool awaits_copies() const { return desk_.awaits_copies(Clock::now()); }
   [[nodiscard]] std::uint16_t port() const;
   [[nodiscard]] const std::optional<Entry>& abort() const { return desk_.log().abort(); }
 

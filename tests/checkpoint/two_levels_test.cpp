@@ -35,18 +35,32 @@ class TwoLevels : public InAFolder {
     for (const Rank rank : {1, 3}) job_->replace(rank);
     job_->next_view();
   }
-  /// The first such operation waits for `release`.
-  void hang_at(const std::string& verb, const std::string& file) {
+  /// The first such operation, or each, waits for `release`.
+  void hang_at(const std::string& verb, const std::string& file, bool each = false) {
     hook_.emplace(options_.folder,
                   [=, hangs = hangs_, is_first = std::make_shared<std::atomic_flag>(),
                    released = release_->get_future().share()](const std::string& operation) {
                     if (!operation.starts_with(verb) || !operation.ends_with(file) ||
-                        is_first->test_and_set())
+                        (!each && is_first->test_and_set()))
                       return 0;
                     hangs(true);
                     released.wait();
                     return 0;
                   });
+  }
+  /// A change of members ends the write of step 10. That of step 20 is then held at that operation.
+  void hold_a_second_write(const std::string& verb, const std::string& file) {
+    start(1h);
+    hang_at(verb, file, /*each=*/true);
+    ASSERT_THAT(job_->save(10), all_succeed());
+    hangs_.next();
+    replace(2, 10);
+    ASSERT_THAT(job_->save(20), all_succeed());
+    hangs_.next();
+  }
+  void replace(Rank rank, std::uint64_t last_step) {
+    job_->replace(rank);
+    job_->expect_to_resume_from(last_step);
   }
   void release() { release_.reset(); }
   std::uint64_t step_of_a_new_job() {
@@ -111,6 +125,50 @@ TEST_F(TwoLevels, AHungFolderHoldsUpNeitherSavesNorARecoveryNorADrain) {
   await_folder(30);
   release();  // The writer of the first view wakes.
   EXPECT_EQ(step_of_a_new_job(), 30);
+}
+
+TEST_F(TwoLevels, AWriteOutlivesChangesOfMembersAndItsOwnCheckpoint) {
+  hold_a_second_write("write", "part-1");
+  ASSERT_THAT(job_->save(30), all_succeed());
+  replace(2, 30);
+  replace(1, 30);
+  hangs_.next();  // Its partner writes in its place.
+  ASSERT_THAT(job_->save(40), all_succeed());
+  replace(1, 40);
+  release();
+  await_folder(20);
+  job_.reset();
+  EXPECT_EQ(step_of_a_new_job(), 20);
+}
+
+TEST_F(TwoLevels, AWriteBeginsAnewWithoutItsLeader) {
+  hold_a_second_write("write", "part-1");
+  replace(0, 20);
+  ASSERT_THAT(job_->save(30), all_succeed());
+  release();
+  await_folder(30);
+  job_.reset();
+  EXPECT_EQ(step_of_a_new_job(), 30);
+}
+
+TEST_F(TwoLevels, AWriteBeginsAnewWithoutBothCopiesOfAPart) {
+  hold_a_second_write("write", "part-1");
+  ASSERT_THAT(job_->save(30), all_succeed());
+  replace(1, 30);
+  replace(3, 30);
+  ASSERT_THAT(job_->save(40), all_succeed());
+  release();
+  await_folder(40);
+  job_.reset();
+  EXPECT_EQ(step_of_a_new_job(), 40);
+}
+
+TEST_F(TwoLevels, FinishWaitsForNoWriterOfAnEarlierView) {
+  hold_a_second_write("write", "part-1");
+  replace(2, 20);
+  EXPECT_THAT(job_->finish(), all_succeed());
+  release();
+  EXPECT_EQ(attempts(), 0);
 }
 
 TEST_F(TwoLevels, FinishStopsTheWriterAndLeavesNothing) {

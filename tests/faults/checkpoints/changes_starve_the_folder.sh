@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test. With both levels, a write to the folder takes 5 s, and a rank is replaced each second. The folder should have a
 # checkpoint after 12 s all the same. In the control no rank is replaced.
-# Known issue: the folder has no checkpoint
 source "$(dirname "$0")/../harness/disks.sh"
 build ../launcher/wave -O2 -lm
 build_disk_fault

@@ -28,9 +28,10 @@ auto ending(Kind kind, std::span<const Rank> ranks, membership::Entry::Deaths de
 }
 
 void keep(const std::stop_token& stop, const Options& launch,
-          std::unique_ptr<membership::Keeper> keeper, std::atomic<bool>& misses_a_part) noexcept {
+          std::unique_ptr<membership::Keeper> keeper, auto& copies) noexcept {
   for (bool was_full = false; !stop.stop_requested();) {
-    misses_a_part = keeper->misses_a_part();
+    copies.misses_a_part = keeper->misses_a_part();
+    copies.are_awaited = keeper->awaits_copies();
     try {
       has_lost_its_folder(launch) ? std::this_thread::sleep_for(wait_period) : keeper->take_turn();
     } catch (const bootstrap::FullFolder& error) {
@@ -57,8 +58,8 @@ LaunchLog::LaunchLog(const Options& launch, const membership::KeeperSettings& se
   address_ = keeper->address();
   port_ = keeper->port();
   std::packaged_task<void(const std::stop_token&)> task(
-      [launch, keeper = std::move(keeper), misses = misses_a_part_](
-          const std::stop_token& stop) mutable { keep(stop, launch, std::move(keeper), *misses); });
+      [launch, keeper = std::move(keeper), copies = copies_](
+          const std::stop_token& stop) mutable { keep(stop, launch, std::move(keeper), *copies); });
   keeper_end_ = task.get_future();
   thread_ = std::jthread(std::move(task));
 }

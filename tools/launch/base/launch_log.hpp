@@ -64,7 +64,9 @@ class LaunchLog {
     return log_->jobs().empty() ? nullptr : &log_->jobs().back();
   }
   /// Whether some part of a checkpoint in memory may be with no rank that the keeper hears.
-  [[nodiscard]] bool misses_a_part() const { return *misses_a_part_; }
+  [[nodiscard]] bool misses_a_part() const { return copies_->misses_a_part; }
+  /// Whether the keeper holds a retirement back for that.
+  [[nodiscard]] bool awaits_copies() const { return copies_->are_awaited; }
   /// Whether the keeper or the user has retired the rank since `retire` was last called for it.
   [[nodiscard]] bool is_retired_by_others(Rank rank) const;
 
@@ -81,6 +83,11 @@ class LaunchLog {
  private:
   using Step = std::function<void(membership::Log&)>;
 
+  struct Copies {
+    std::atomic<bool> misses_a_part = false;
+    std::atomic<bool> are_awaited = false;
+  };
+
   /// False if the step has failed.
   bool use_log(const Step& step);
   void enter_what_is_owed();
@@ -96,7 +103,7 @@ class LaunchLog {
   /// About ranks that get no further process, and so right however late they are entered.
   std::deque<Step> owed_;
   /// The keeper's thread sets it, and may outlive this object.
-  std::shared_ptr<std::atomic<bool>> misses_a_part_ = std::make_shared<std::atomic<bool>>();
+  std::shared_ptr<Copies> copies_ = std::make_shared<Copies>();
   std::string address_;
   std::uint16_t port_ = 0;
   std::optional<Process> process_;

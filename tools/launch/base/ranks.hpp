@@ -53,6 +53,8 @@ class Ranks {
   virtual void take_all_output(Rank) {}
   /// Whether the rank's host is well on the way to being lost.
   virtual bool is_silent(Rank) { return false; }
+  /// While this is set, none is given up, since it may have the last copies of a checkpoint.
+  virtual void await_silent_hosts(bool) {}
   /// False while the present process's host has not been heard since it was told to start that.
   virtual bool may_have_begun(Rank) { return true; }
   /// Whether the process would fare better if it were started there again.

@@ -340,7 +340,7 @@ bool Agents::has_proved_its_end(const Seat& seat) {
 bool Agents::has_been_silent_too_long(const Seat& seat) const {
   const std::chrono::seconds patience(setup().patience);
   return seat.silence - seat.shared_silence > patience && outage_.value_or(patience) >= patience &&
-         (is_followed_ || plan_.term == 0);
+         (is_followed_ || plan_.term == 0) && !awaits_the_silent_;
 }
 
 void Agents::look_at(Place place, Clock::duration since_last_look) {

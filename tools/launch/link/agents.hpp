@@ -143,6 +143,8 @@ class Agents {
     return seats_[place].link.carrier() != nullptr;
   }
   void set_followed(bool is_followed);
+  /// With or without the mutex.
+  void await_the_silent(bool awaits) { awaits_the_silent_ = awaits; }
   /// For a moment at most. It must not have the mutex.
   void await_confirmations();
 
@@ -241,6 +243,7 @@ class Agents {
   std::uint64_t layout_ = plan_.setup.hash_of_layout();
   std::vector<Observer*> observers_;
   bool is_followed_ = false;
+  std::atomic<bool> awaits_the_silent_ = false;
   std::mutex mutex_;
   os::Descriptor listener_;
   Poller poller_;

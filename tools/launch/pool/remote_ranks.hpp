@@ -53,6 +53,7 @@ class RemoteRanks final : public Ranks {
   bool is_heard(Rank rank) override;
   void take_all_output(Rank rank) override;
   bool is_silent(Rank rank) override;
+  void await_silent_hosts(bool awaits) override { agents_.await_the_silent(awaits); }
   bool may_have_begun(Rank rank) override;
   bool is_host_well(const Ending& ending) override;
   bool can_restart(Rank rank) override;

@@ -58,6 +58,7 @@ int Supervisor::run() {
     remember();
     if (phase_ == Phase::reporting && stops_.are_all_stopped(live_)) escalate();
     end_stopped_ranks();
+    if (log_ != nullptr) ranks_.await_silent_hosts(log_->awaits_copies());
     if (phase_ < Phase::terminating && ranks_.has_refused_to_finish()) end_for_lost_output();
     const Clock::time_point wake_at =
         std::min(Clock::now() + log_period, deadline_.value_or(Clock::time_point::max()));
