@@ -31,6 +31,8 @@ void SharedFolder::make_draft(const Group& group, const Label& label) {
     make();
   }
   draft_ = Entry::draft_of(label);
+  if (!has_flushed_parents_) disk_.run(path_, [path = path_](Errand&) { flush_parents(path); });
+  has_flushed_parents_ = true;
 }
 
 std::uint64_t SharedFolder::claim(Group& group, const Label& label) {
@@ -94,7 +96,6 @@ void SharedFolder::write(Group& group, Draft& draft, Share share,
       group.together([&] {
         begin_files(group, draft, std::move(share), is_called_off);
         await_chores();
-        has_flushed_parents_ = has_flushed_parents_ || group.leads();
         after_reading();
       });
       group.together([&] {
@@ -133,13 +134,11 @@ void SharedFolder::begin_files(const Group& group, Draft& draft, Share share,
   std::set<PartId> begun(share.parts.begin(), share.parts.end());
   auto work = [folder = Folder(path_, subject_), label = draft.label, share = std::move(share),
                origin = Origin{writer_in(group), history_}, lineage = lineage_, seals,
-               below = seals && !has_flushed_parents_ ? path_ : std::filesystem::path(),
                is_called_off = std::move(is_called_off)](Errand& errand) {
     errand.heed(is_called_off);
     for (const PartId part : share.parts) folder.write(label, part, share.blocks_of(part), errand);
     if (seals) folder.write_seal(label, origin, lineage, errand);
     folder.flush_draft(label);
-    if (!below.empty()) flush_parents(below);
   };
   draft.chores.push_back(disk_.begin(path_, std::move(work)));
   draft.begun.merge(begun);
