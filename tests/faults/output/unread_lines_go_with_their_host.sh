@@ -7,14 +7,15 @@ make_pool(3, 3)
 sh("mkfifo pipe")
 held = os.open("pipe", os.O_RDWR)
 sh("dd if=/dev/zero of=pipe oflag=nonblock bs=4096 2>/dev/null || true")
-print_in_each_step(300)  # Nine steps fill a rank's window, and two more its pipe.
-job = spawn("landfall run --hosts hosts --min-ranks 2 ./teller >pipe 2>errors")
-if not within(30, lambda: int(read("step") or 0) >= 9):
+print_in_each_step(5)
+Path("filler").write_text(("0" * 1023 + "\n") * 256)  # As much as the supervisor takes from a rank.
+job = spawn("landfall run --hosts hosts --min-ranks 2 --stage a sh -c 'cat filler; exec ./teller' >pipe 2>errors")
+if not take_steps():
     bug("saves stop while nobody reads the output")
 print_in_each_step(0)
-if not take_steps():
-    bug("saves stop once the ranks' lines stay in their pipes")
-if os.environ.get("CONTROL") == "1":
+need(take_steps(), "the job has stopped")
+is_control = os.environ.get("CONTROL") == "1"
+if is_control:
     reader = spawn("exec cat pipe >out")
     need(within(20, lambda: lost_lines(read("out"), range(3)) == 0), "the lines have not come")
     power_off(2)
@@ -28,7 +29,7 @@ os.close(held)
 status_of(reader)
 if lost_lines(read("out"), [2]) == 0:
     expect_all(status, read("out"), range(3))
-    need(os.environ.get("CONTROL") == "1", "no line has stayed on the host")
+    need(is_control, "no line has stayed on the host")
     holds("every line was printed")
 expect_failure("lines of saved steps are lost", status)
 if "rank 2 printed before a save" not in read("errors"):
