@@ -85,6 +85,7 @@ int RemoteOutput::conclude(int status) {
   if (status != 0 && !is_lasting_) return status;
   secure(status == 0 ? Wait::success : Wait::failure).wait();
   std::unique_lock lock(agents_.mutex());
+  if (status == 0) write_off_debts();
   if (status != 0 || !lacks_any()) return status;
   lock.unlock();
   say("not all of the output could be written");
@@ -114,6 +115,7 @@ void RemoteOutput::gather(Flush& flush, const std::set<Place>& places) {
     have_all_answered = have_all_answered && asked->second;
   }
   if (!have_all_answered) return;
+  write_off_debts();
   for (const auto& [place, streams] : lines_) {
     for (const auto& [stream, lines] : streams) {
       if (std::get<2>(stream) == 0) errors().print(lines.quote_unfinished());
@@ -156,14 +158,23 @@ void RemoteOutput::take(Place place, const Message& message) {
   }
 }
 
-void RemoteOutput::end_lines_of(Place place) {
-  unended_.erase(place);
+void RemoteOutput::write_off_debts_of(Place place) {
   for (const auto& [stream, bytes] : std::exchange(debts_[place], {})) {
     if (bytes == 0) continue;
     lacks_results_ = true;
     say(fmt::format("the output was held up, and {} bytes that rank {} printed before a save are "
-                    "lost with its agent", bytes, std::get<0>(stream)));
+                    "lost with its host", bytes, std::get<0>(stream)));
   }
+}
+
+/// Every agent that is heard has sent all by now. The job may end before the rest count as lost.
+void RemoteOutput::write_off_debts() {
+  for (const auto& [place, debts] : debts_) write_off_debts_of(place);
+}
+
+void RemoteOutput::end_lines_of(Place place) {
+  unended_.erase(place);
+  write_off_debts_of(place);
   // The question is lost with the link, so the next agent there is asked anew.
   for (auto& [view, flush] : flushes_) flush.has_answered.erase(place);
   for (auto& [stream, lines] : std::exchange(lines_[place], {}))

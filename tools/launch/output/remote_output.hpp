@@ -81,6 +81,8 @@ class RemoteOutput {
   };
 
   [[nodiscard]] bool lacks_any() const;
+  void write_off_debts_of(Place place);
+  void write_off_debts();
   void gather(Flush& flush, const std::set<Place>& places);
   /// Runs `then` on a printer's thread, with the mutex.
   void after_syncing(const std::function<void()>& then);
