@@ -13,7 +13,7 @@ constexpr std::chrono::minutes longest_call{10};
 Background::Status Background::Status::merge(const Status& one, const Status& other) {
   return {Standing::merge(one.standing, other.standing), one.is_busy || other.is_busy,
           one.is_early || other.is_early, one.is_refused || other.is_refused,
- one.was_cut || other.was_cut};
+          one.was_cut || other.was_cut};
 }
 
 Background::Background(Channel node, SharedFolder& folder, std::shared_ptr<Copies> copies,
@@ -41,7 +41,8 @@ bool Background::is_within(Clock::duration lag) {
 
 void Background::begin(const Label& last, std::uint64_t nonce, bool outlives_views) {
   await();
-  write_ = std::make_unique<Write>(Write{last.nonce, Clock::now(), outlives_views, copies_->parts_of(last), {last}});
+  write_ = std::make_unique<Write>(
+      Write{last.nonce, Clock::now(), outlives_views, copies_->parts_of(last), {last}});
   write_->draft.label.nonce = nonce;
 }
 
@@ -68,10 +69,10 @@ bool Background::take_up(Group& group) {
     std::uint64_t nonce_in_memory = 0;
     Draft::Stage stage = Draft::Stage::unclaimed;
   };
-  const Offer offer = group.leaders(
-      write_ && write_->draft.is_sealed_here
-          ? Offer{write_->draft.label, write_->nonce_in_memory, write_->draft.stage}
-          : Offer{});
+  const Offer offer =
+      group.leaders(write_ && write_->draft.is_sealed_here
+                        ? Offer{write_->draft.label, write_->nonce_in_memory, write_->draft.stage}
+                        : Offer{});
   if (offer.stage == Draft::Stage::unclaimed) {
     write_.reset();
     return false;

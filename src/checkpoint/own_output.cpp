@@ -66,7 +66,8 @@ void await_own_lines(const bootstrap::BoardSlot& slot, const Channel& node, cons
       if (marks.wanted != wanted) slot.set_wanted(stream, wanted);
       const Clock::duration waited = Clock::now() - began;
       if (waited >= detail::warn_after_of(node) && !std::exchange(has_warned, true))
-        detail::log_warning(node, "a save waits for this host's agent to pass on the rank's output");
+        detail::log_warning(node,
+                            "a save waits for this host's agent to pass on the rank's output");
       std::this_thread::sleep_for(std::clamp<Clock::duration>(waited / 8, 100us, 20ms));
     }
   }

@@ -114,7 +114,7 @@ class Protocol {
   Stage stage_ = Stage::outside;
   Label last_{};  ///< The checkpoint that counts. Its sequence is 0 if there is none.
   bool is_last_in_folder_ = false;
-  bool owes_a_write_ = false;  ///< One was due at a save that ended its view.
+  bool owes_a_write_ = false;            ///< One was due at a save that ended its view.
   bool has_looked_for_a_write_ = false;  ///< In this view, so that one may be under way.
   /// Why this view's checkpoint comes from the folder, though the log names one in memory.
   Error loss_in_memory_{};

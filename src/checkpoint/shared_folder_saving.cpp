@@ -150,8 +150,8 @@ void SharedFolder::begin_publishing(Draft& draft) {
   // After the loss of a checkpoint the number skips, and a bar would have another.
   const std::uint64_t next = previous_.empty() ? 1 : previous_.back().number + 1;
   if (draft.label.sequence != next && survey().has_barred(draft_)) fail_as_taken_in_save();
-  draft.chores.push_back(disk_.begin(
-      path_, [folder = Folder(path_, subject_), label = draft.label](Errand& errand) {
+  draft.chores.push_back(
+      disk_.begin(path_, [folder = Folder(path_, subject_), label = draft.label](Errand& errand) {
         folder.publish(label, errand);
       }));
   draft.is_being_published = true;

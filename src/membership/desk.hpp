@@ -53,7 +53,9 @@ class Desk {
   /// As `LastCopies::may_miss_a_part`, for any job.
   [[nodiscard]] bool misses_a_part(Clock::time_point now) const;
   /// Whether it holds a retirement back for that, or did a moment ago.
-  [[nodiscard]] bool awaits_copies(Clock::time_point now) const { return now < awaits_copies_until_; }
+  [[nodiscard]] bool awaits_copies(Clock::time_point now) const {
+    return now < awaits_copies_until_;
+  }
   [[nodiscard]] bool may_announce(const Job& job) const;
   [[nodiscard]] std::uint64_t identity() const { return identity_; }
   [[nodiscard]] const Log& log() const { return log_; }

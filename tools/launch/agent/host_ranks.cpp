@@ -83,7 +83,8 @@ void HostRanks::obey(const Message& order) {
   if (order.kind == Kind::kill) return kill(order.rank);
   if (order.kind == Kind::room) found->second.streams.at(order.stream).note_printed(order.number);
   if (order.kind == Kind::debt)
-    found->second.streams.at(order.stream).excuse(wire::unpack<std::uint64_t>(order.text).value_or(0));
+    found->second.streams.at(order.stream)
+        .excuse(wire::unpack<std::uint64_t>(order.text).value_or(0));
 }
 
 Environment HostRanks::variables_of(Rank rank, const Child& child) const {
@@ -134,7 +135,8 @@ void HostRanks::start(const Message& order) {
   }
 }
 
-std::array<os::Descriptor, 2> HostRanks::open_streams(Rank rank, Child& child, std::uint64_t window) const {
+std::array<os::Descriptor, 2> HostRanks::open_streams(Rank rank, Child& child,
+                                                      std::uint64_t window) const {
   std::array<os::Descriptor, 2> childs_ends;
   for (std::size_t stream = 0; stream < childs_ends.size(); ++stream) {
     Pipe pipe = Pipe::open();

@@ -58,8 +58,9 @@ LaunchLog::LaunchLog(const Options& launch, const membership::KeeperSettings& se
   address_ = keeper->address();
   port_ = keeper->port();
   std::packaged_task<void(const std::stop_token&)> task(
-      [launch, keeper = std::move(keeper), copies = copies_](
-          const std::stop_token& stop) mutable { keep(stop, launch, std::move(keeper), *copies); });
+      [launch, keeper = std::move(keeper), copies = copies_](const std::stop_token& stop) mutable {
+        keep(stop, launch, std::move(keeper), *copies);
+      });
   keeper_end_ = task.get_future();
   thread_ = std::jthread(std::move(task));
 }

@@ -162,8 +162,10 @@ void RemoteOutput::write_off_debts_of(Place place) {
   for (const auto& [stream, bytes] : std::exchange(debts_[place], {})) {
     if (bytes == 0) continue;
     lacks_results_ = true;
-    say(fmt::format("the output was held up, and {} bytes that rank {} printed before a save are "
-                    "lost with its host", bytes, std::get<0>(stream)));
+    say(
+        fmt::format("the output was held up, and {} bytes that rank {} printed before a save are "
+                    "lost with its host",
+                    bytes, std::get<0>(stream)));
   }
 }
 
