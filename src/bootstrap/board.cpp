@@ -4,18 +4,15 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <cstddef>
-
 #include "bootstrap/environment.hpp"
 #include "bootstrap/text.hpp"
 
 namespace landfall::bootstrap {
 namespace {
 
-constexpr off_t place_of_wanted = offsetof(OutputMarks, wanted);
-
-off_t place_of(const BoardSlot& slot, std::size_t stream) {
-  return slot.offset + static_cast<off_t>(most_note_bytes + stream * sizeof(OutputMarks));
+off_t place_of(const BoardSlot& slot, Mark mark, std::size_t stream) {
+  const std::size_t index = stream * BoardSlot::marks + static_cast<std::size_t>(mark);
+  return slot.offset + static_cast<off_t>(most_note_bytes + index * sizeof(std::uint64_t));
 }
 
 }  // namespace
@@ -27,7 +24,7 @@ BoardSlot BoardSlot::inherited() {
   const BoardSlot slot{parse_number<int>(words[0]).value_or(-1),
                        parse_number<ino_t>(words[1]).value_or(0),
                        parse_number<off_t>(words[2]).value_or(0)};
-  return slot.is_usable() ? slot : BoardSlot{};
+  return slot.if_usable();
 }
 
 bool BoardSlot::is_open() const {
@@ -36,32 +33,24 @@ bool BoardSlot::is_open() const {
          status.st_nlink == 0 && status.st_ino == inode;
 }
 
-bool BoardSlot::is_usable() const {
+BoardSlot BoardSlot::if_usable() const {
   rlimit size{};
-  ::getrlimit(RLIMIT_FSIZE, &size);
-  return is_open() && offset + bytes <= size.rlim_cur;
+  return is_open() && ::getrlimit(RLIMIT_FSIZE, &size) == 0 && offset + bytes <= size.rlim_cur
+             ? *this
+             : BoardSlot{};
 }
 
-/// A read may overlap a write, so two must agree.
-OutputMarks BoardSlot::marks_of(std::size_t stream) const {
-  const auto read = [&] {
-    OutputMarks marks;
-    std::ignore = ::pread(file, &marks, sizeof marks, place_of(*this, stream));
-    return marks;
-  };
-  if (!is_open()) return {};
-  OutputMarks marks = read();
-  for (OutputMarks again = read(); again != marks; again = read()) marks = again;
-  return marks;
+/// A read may overlap a write, so two in a row must agree.
+std::uint64_t BoardSlot::get(Mark mark, std::size_t stream) const {
+  for (std::uint64_t last = 0, value = 0; file >= 0; last = value) {
+    std::ignore = ::pread(file, &value, sizeof value, place_of(*this, mark, stream));
+    if (value == last) return value;
+  }
+  return 0;
 }
 
-void BoardSlot::set_marks(std::size_t stream, const OutputMarks& marks) const {
-  if (file >= 0) std::ignore = ::pwrite(file, &marks, place_of_wanted, place_of(*this, stream));
-}
-
-void BoardSlot::set_wanted(std::size_t stream, std::uint64_t wanted) const {
-  if (!is_usable()) return;
-  std::ignore = ::pwrite(file, &wanted, sizeof wanted, place_of(*this, stream) + place_of_wanted);
+void BoardSlot::set(Mark mark, std::uint64_t value, std::size_t stream) const {
+  if (file >= 0) std::ignore = ::pwrite(file, &value, sizeof value, place_of(*this, mark, stream));
 }
 
 }  // namespace landfall::bootstrap

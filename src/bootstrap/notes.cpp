@@ -73,7 +73,7 @@ void write_to(int file) {
 
 void write_notes() {
   // A forked child does not speak for the rank.
-  if (own_offset < 0 || own_process != ::getpid()) return;
+  if (!leaves_notes()) return;
   os::Descriptor opened;
   if (const int file = open_notes(opened); file >= 0) write_to(file);
 }
@@ -190,6 +190,8 @@ void begin_notes(std::uint64_t life, const Options& options) {
   own_sum = static_cast<unsigned>(Note::joined);
   is_new ? take_a_record(is_alone) : write_notes();
 }
+
+bool leaves_notes() { return own_offset >= 0 && own_process == ::getpid(); }
 
 void note_failure(int status) {
   own_status = status;

@@ -69,6 +69,7 @@ struct Notes {
 
 /// It does nothing in a tool that the rank runs as a job of its own.
 void begin_notes(std::uint64_t life, const Options& options);
+[[nodiscard]] bool leaves_notes();
 /// The process is exiting with this status, which is not 0.
 void note_failure(int status);
 void leave_note(Note note);

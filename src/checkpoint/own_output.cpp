@@ -18,6 +18,8 @@ namespace landfall::checkpoint {
 namespace {
 
 using namespace std::chrono_literals;
+using bootstrap::BoardSlot;
+using bootstrap::Mark;
 
 std::atomic<bool> has_failed_to_flush = false;
 
@@ -31,6 +33,19 @@ std::uint64_t bytes_in(std::uint64_t pipe) {
       break;
   }
   return count;
+}
+
+/// The launcher only writes on the board, so nothing wakes this thread.
+void await_launcher(const Channel& node, const Waiter& waiter,
+                    absl::FunctionRef<bool(Clock::duration waited)> is_done) {
+  const Clock::time_point began = Clock::now();
+  bool has_warned = false;
+  for (Clock::duration waited{}; !is_done(waited); waited = Clock::now() - began) {
+    waiter.require_view();
+    if (waited >= detail::warn_after_of(node) && !std::exchange(has_warned, true))
+      detail::log_warning(node, "the checkpoints wait for the launcher to take this rank's output");
+    std::this_thread::sleep_for(std::clamp<Clock::duration>(waited / 8, 100us, 20ms));
+  }
 }
 
 }  // namespace
@@ -52,25 +67,39 @@ void write_own_output() {
        "not all of its standard output could be written, so the checkpoint stays");
 }
 
-void await_own_lines(const bootstrap::BoardSlot& slot, const Channel& node, const Waiter& waiter) {
-  const Clock::time_point began = Clock::now();
-  bool has_warned = false;
-  for (std::size_t stream = 0; stream < bootstrap::BoardSlot::streams; ++stream) {
-    const std::uint64_t pipe = slot.marks_of(stream).pipe;
-    for (std::uint64_t wanted = UINT64_MAX; pipe != 0; waiter.require_view()) {
+void await_own_lines(const BoardSlot& board, const Channel& node, const Waiter& waiter) {
+  for (std::size_t stream = 0; stream < BoardSlot::streams; ++stream) {
+    const std::uint64_t pipe = board.if_usable().get(Mark::pipe, stream);
+    std::uint64_t wanted = UINT64_MAX;
+    await_launcher(node, waiter, [&](Clock::duration) {
+      const BoardSlot slot = pipe != 0 ? board.if_usable() : BoardSlot{};
       // Bytes on their way out of the pipe may count twice, so the least sum is the true one.
-      const std::uint64_t unread = bytes_in(pipe);
-      const bootstrap::OutputMarks marks = slot.marks_of(stream);
-      wanted = std::min(wanted, marks.taken + unread);
-      if (marks.safe >= wanted || marks.pipe != pipe) break;
-      if (marks.wanted != wanted) slot.set_wanted(stream, wanted);
-      const Clock::duration waited = Clock::now() - began;
-      if (waited >= detail::warn_after_of(node) && !std::exchange(has_warned, true))
-        detail::log_warning(node,
-                            "a save waits for this host's agent to pass on the rank's output");
-      std::this_thread::sleep_for(std::clamp<Clock::duration>(waited / 8, 100us, 20ms));
-    }
+      const std::uint64_t unread = slot.file >= 0 ? bytes_in(pipe) : 0;
+      wanted = std::min(wanted, unread + slot.get(Mark::taken, stream));
+      if (slot.get(Mark::safe, stream) >= wanted || slot.get(Mark::pipe, stream) != pipe)
+        return true;
+      slot.set(Mark::wanted, wanted, stream);
+      return false;
+    });
   }
+}
+
+void pass_the_gate(const BoardSlot& board, const Channel& node, const Waiter& waiter) {
+  const std::uint64_t gate = board.if_usable().get(Mark::gate);
+  struct stat output {};
+  if (gate == 0 || ::fstat(STDOUT_FILENO, &output) != 0 || !S_ISFIFO(output.st_mode)) return;
+  if (output.st_ino == gate && bootstrap::leaves_notes()) return;
+  // A filter need not read until this process has ended.
+  await_launcher(node, waiter, [&](Clock::duration waited) {
+    return output.st_ino == gate || waited > 1s || bytes_in(output.st_ino) == 0;
+  });
+  // Programs that run side by side share the marks. Any answer after this read covers its lines.
+  const std::uint64_t number = board.if_usable().get(Mark::asked) + 1;
+  await_launcher(node, waiter, [&](Clock::duration) {
+    const BoardSlot slot = board.if_usable();
+    if (slot.get(Mark::asked) < number) slot.set(Mark::asked, number);
+    return slot.get(Mark::passed) >= number || slot.get(Mark::gate) != gate;
+  });
 }
 
 }  // namespace landfall::checkpoint

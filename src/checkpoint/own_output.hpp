@@ -12,6 +12,10 @@ void flush_own_stream();
 void write_own_output();
 /// Returns once the loss of this host cannot take away unnoticed what the process has printed so
 /// far. A saved step is not done again, so nothing would print its lines a second time.
-void await_own_lines(const bootstrap::BoardSlot& slot, const Channel& node, const Waiter& waiter);
+void await_own_lines(const bootstrap::BoardSlot& board, const Channel& node, const Waiter& waiter);
+/// For output that no keeper follows, since it passes a filter or this is a job of one within a
+/// launch. Returns once the launcher has written what has come, and has room for what may not have.
+/// Otherwise that ends the job.
+void pass_the_gate(const bootstrap::BoardSlot& board, const Channel& node, const Waiter& waiter);
 
 }  // namespace landfall::checkpoint

@@ -537,7 +537,11 @@ void Protocol::finish() {
   require_restored();
   if (stage_ == Stage::outside)
     fail(ErrorCode::invalid_argument, "`finish` must come after `restore`");
-  group_->together(write_own_output);  // Until a member has called, its results may not be safe.
+  // Until a member has called, its results may not be safe.
+  group_->together([this] {
+    write_own_output();
+    if (folder_) pass_the_gate(board_, node_, waiter_);
+  });
   if (background_) background_->stop();
   if (stage_ == Stage::open) {
     if (folder_) folder_->require_no_successor(*group_);

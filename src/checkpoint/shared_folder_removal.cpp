@@ -1,5 +1,6 @@
 // The part of `SharedFolder` that removes what no longer counts.
 #include "checkpoint/shared_folder.hpp"
+#include "checkpoint/signs.hpp"
 #include "node/inner_posts.hpp"
 
 namespace landfall::checkpoint {
@@ -44,6 +45,7 @@ void SharedFolder::remove_all(Group& group, const Entry& base) {
     fail(ErrorCode::try_again, "all hosts must share {}, but this one still sees {} there",
          path_.string(), found.newest.name());
   });
+  if (group.leads()) disk_.run(path_, [path = path_](Errand&) { forget_mount_of(path); });
 }
 
 void SharedFolder::by_leader_with_help(Group& group, const std::function<void()>& step) {

@@ -1,6 +1,7 @@
 // The part of `SharedFolder` that writes a checkpoint.
 #include "checkpoint/files.hpp"
 #include "checkpoint/shared_folder.hpp"
+#include "checkpoint/signs.hpp"
 
 namespace landfall::checkpoint {
 
@@ -31,7 +32,12 @@ void SharedFolder::make_draft(const Group& group, const Label& label) {
     make();
   }
   draft_ = Entry::draft_of(label);
-  if (!has_flushed_parents_) disk_.run(path_, [path = path_](Errand&) { flush_parents(path); });
+  if (!has_flushed_parents_) {
+    disk_.run(path_, [path = path_](Errand&) {
+      flush_parents(path);
+      note_mount_of(path);
+    });
+  }
   has_flushed_parents_ = true;
 }
 

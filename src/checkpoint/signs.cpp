@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <mntent.h>
 #include <sys/stat.h>
+#include <sys/utsname.h>
 
 #include <array>
 #include <memory>
@@ -34,10 +35,33 @@ std::set<std::string> mount_points_in(const char* file) {
   return points;
 }
 
-/// A bare mount point is a folder like any other, so only the system's own list can tell.
+/// The folder itself and the one above it, each with the file that says that it was a mount point.
+/// A mount further up takes the folder above along, which is refused anyway.
+std::vector<std::pair<fs::path, fs::path>> notes_of_mounts(const fs::path& path) {
+  const char* const state = ::secure_getenv("XDG_STATE_HOME");
+  const char* const home = ::secure_getenv("HOME");
+  fs::path notes = state != nullptr ? state : "";
+  if (!notes.is_absolute() && home != nullptr) notes = fs::path(home) / ".local/state";
+  std::error_code unknown;
+  const fs::path real = (fs::weakly_canonical(path, unknown) / "").parent_path();
+  utsname host{};
+  if (!notes.is_absolute() || unknown || ::uname(&host) != 0) return {};
+  const std::string name = fmt::format("{}:{}", host.nodename, real.string());
+  notes /= fmt::format("landfall/mount-{:016x}", crc64(std::as_bytes(std::span(name))));
+  return {{real, notes.string() + "-0"}, {real.parent_path(), notes.string() + "-1"}};
+}
+
+/// A bare mount point is a folder like any other, so only the system's list or a note can tell.
 void require_mounted(const fs::path& path) {
   std::error_code unknown;
   const fs::path real = fs::weakly_canonical(path, unknown);
+  for (const auto& [above, note] : notes_of_mounts(path)) {
+    if (!lacks_its_mount(above) || !fs::exists(note, unknown)) continue;
+    fail(ErrorCode::try_again,
+         "{} was a mount point when a job last saved in {}: mount it, or remove {} to start from "
+         "the beginning",
+         above.string(), path.string(), note.string());
+  }
   const std::set<std::string> mounted = mount_points_in("/proc/self/mounts");
   for (const std::string& listed : mount_points_in(_PATH_MNTTAB)) {
     // The kernel's own names have no links, and a look at some other mount could hang.
@@ -71,6 +95,28 @@ bool holds_a_checkpoint(const fs::path& path, const Subject& subject, Errand& er
 }
 
 }  // namespace
+
+void note_mount_of(const fs::path& path) {
+  for (const auto& [above, note] : notes_of_mounts(path)) {
+    struct statx status {};
+    if (!above.has_relative_path() || ::statx(AT_FDCWD, above.c_str(), 0, 0, &status) != 0 ||
+        (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0)
+      continue;
+    std::error_code ignored;
+    fs::create_directories(note.parent_path(), ignored);
+    error_of([&note = note] {
+      make_empty_file(note);
+      flush_folder(note.parent_path());
+    });
+  }
+}
+
+void forget_mount_of(const fs::path& path) {
+  std::error_code ignored;
+  for (const auto& [above, note] : notes_of_mounts(path)) {
+    if (!lacks_its_mount(above)) fs::remove(note, ignored);
+  }
+}
 
 void require_no_sign_of_a_save(const fs::path& path, const Subject& subject, Errand& errand) {
   require_mounted(path);

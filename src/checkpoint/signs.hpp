@@ -12,4 +12,9 @@ namespace landfall::checkpoint {
 void require_no_sign_of_a_save(const std::filesystem::path& path, const Subject& subject,
                                Errand& errand);
 
+/// Notes on this host, among the user's own files, if the folder lies directly in a mount point.
+/// Nothing else could tell a later job that the mount is missing. A failure is ignored.
+void note_mount_of(const std::filesystem::path& path);
+void forget_mount_of(const std::filesystem::path& path);
+
 }  // namespace landfall::checkpoint

@@ -16,6 +16,7 @@ if [[ -z ${FAULTS_WORK:-} ]]; then
 fi
 prefix=$1 here=$(dirname "$0") work=$FAULTS_WORK faults=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
 export CHECKOUT=${CHECKOUT:-$faults/../..} CONTROL=${CONTROL:-0} TMPDIR=$work/scratch
+export XDG_STATE_HOME=$work/state
 export PATH=$prefix/bin:$PATH:/usr/sbin:/sbin PKG_CONFIG_PATH=$prefix/lib/pkgconfig LD_LIBRARY_PATH=$prefix/lib
 cd "$work" && mkdir scratch && ip link set lo up && hostname localhost || exit 2
 

@@ -21,6 +21,7 @@ namespace landfall::launch {
 namespace {
 
 namespace fs = std::filesystem;
+using bootstrap::Mark;
 using Kind = Message::Kind;
 
 constexpr std::uint64_t bytes_a_message = 64 << 10;
@@ -82,6 +83,7 @@ void HostRanks::obey(const Message& order) {
   if (found == children_.end() || found->second.number != order.process) return;
   if (order.kind == Kind::kill) return kill(order.rank);
   if (order.kind == Kind::room) found->second.streams.at(order.stream).note_printed(order.number);
+  if (order.kind == Kind::gate) found->second.board.set(Mark::passed, order.number);
   if (order.kind == Kind::debt)
     found->second.streams.at(order.stream)
         .excuse(wire::unpack<std::uint64_t>(order.text).value_or(0));
@@ -135,14 +137,13 @@ void HostRanks::start(const Message& order) {
   }
 }
 
-std::array<os::Descriptor, 2> HostRanks::open_streams(Rank rank, Child& child,
-                                                      std::uint64_t window) const {
+std::array<os::Descriptor, 2> HostRanks::open_streams(Child& child, std::uint64_t window) const {
   std::array<os::Descriptor, 2> childs_ends;
   for (std::size_t stream = 0; stream < childs_ends.size(); ++stream) {
     Pipe pipe = Pipe::open();
     ::fcntl(pipe.reading.get(), F_SETFL, O_NONBLOCK);
     poller_.add(pipe.reading.get());
-    child.streams.at(stream).open(std::move(pipe.reading), window, notes_.slot_of(rank), stream);
+    child.streams.at(stream).open(std::move(pipe.reading), window, child.board, stream);
     childs_ends.at(stream) = std::move(pipe.writing);
   }
   return childs_ends;
@@ -151,7 +152,9 @@ std::array<os::Descriptor, 2> HostRanks::open_streams(Rank rank, Child& child,
 void HostRanks::spawn(Rank rank, Child& child, std::uint64_t window) {
   const std::string board = notes_.clear(rank);
   for (const char* ending : {"notes", "notes.stage", "work"}) fs::remove(file_of(rank, ending));
-  const auto childs_ends = open_streams(rank, child, window);
+  child.board = notes_.slot_of(rank);
+  const auto childs_ends = open_streams(child, window);
+  child.board.set(Mark::gate, child.board.get(Mark::pipe));
   Environment variables = variables_of(rank, child);
   variables[bootstrap::notes_board_variable] = board;
   child.process.emplace(ProcessSpec{.command = setup_.command,
@@ -201,6 +204,7 @@ void HostRanks::note_printed(const Message& room) {
 void HostRanks::retell() {
   for (auto& [rank, child] : children_) {
     for (RankStream& stream : child.streams) stream.begin_term();
+    child.told_request = child.board.get(Mark::passed);
   }
   for (auto& [key, unprinted] : unprinted_) {
     const auto [rank, process, stream] = key;
@@ -264,7 +268,10 @@ void HostRanks::look_after() {
       report_end(Rank{rank}, *exit);
       continue;
     }
-    send_output(rank, child, /*takes_all=*/false);
+    const std::uint64_t asked = child.board.get(Mark::asked);
+    send_output(rank, child, /*takes_all=*/asked > child.told_request);
+    if (asked > child.told_request)
+      link_.send({Kind::gate, rank, child.number, 0, child.told_request = asked});
     if (!child.stop_watch.is_due()) continue;
     const bootstrap::Notes notes = notes_of(rank);
     child.stop_watch.look(process.pid(), notes);

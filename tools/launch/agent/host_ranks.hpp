@@ -22,7 +22,7 @@ class HostRanks {
   /// The arguments must outlive this object. It reports over `link`.
   HostRanks(const AgentSetup& setup, Link& link, const Poller& poller);
 
-  /// For the messages from `start` to `flush`, `drainable` and `debt`.
+  /// For the messages from `start` to `flush`, and those that go both ways.
   void obey(const Message& order);
   /// Passes on output, and reports the processes that have stopped or ended.
   void look_after();
@@ -53,6 +53,8 @@ class HostRanks {
     unsigned resumes = 0;
     StartOrder order{};
     std::array<RankStream, 2> streams{};
+    bootstrap::BoardSlot board{};
+    std::uint64_t told_request = 0;  ///< See `Message::Kind::gate`.
     std::optional<Process> process{};
     std::vector<bootstrap::Notes::Failure> told_failures{};
     int told_to_end = 0;                            ///< See `Ending`.
@@ -74,7 +76,7 @@ class HostRanks {
   void send_output(const Message& output);
   void note_printed(const Message& room);
   /// Returns the ends for the process.
-  std::array<os::Descriptor, 2> open_streams(Rank rank, Child& child, std::uint64_t window) const;
+  std::array<os::Descriptor, 2> open_streams(Child& child, std::uint64_t window) const;
   void spawn(Rank rank, Child& child, std::uint64_t window);
   [[nodiscard]] Environment variables_of(Rank rank, const Child& child) const;
   /// With `takes_all`, it ignores the room, and so sends all that is in the pipes.

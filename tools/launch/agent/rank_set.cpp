@@ -45,10 +45,14 @@ void RankSet::restart(Rank rank) {
   if (std::exchange(slot.has_run, true)) slot.spec.environment.emplace("LANDFALL_RESTARTED", "1");
   slot.spec.environment[bootstrap::notes_variable] = notes_file(rank);
   std::filesystem::remove(notes_file(rank));
-  if (struct stat pipe{}; relay_ && ::stat(slot.pipes[0].path.c_str(), &pipe) == 0)
-    slot.spec.environment[output_variable] = name_of_pipe(pipe);
   slot.stop_watch = {};
+  slot.request = {};
   slot.spec.environment[bootstrap::notes_board_variable] = notes_.clear(rank);
+  if (struct stat pipe{}; relay_ && ::stat(slot.pipes[0].path.c_str(), &pipe) == 0) {
+    slot.spec.environment[output_variable] = name_of_pipe(pipe);
+    slot.board = notes_.slot_of(rank);
+    slot.board.set(bootstrap::Mark::gate, pipe.st_ino);
+  }
   slot.process = std::make_unique<Process>(
       ProcessSpec{.command = slot.spec.command,
                   .environment = slot.spec.environment,
@@ -76,6 +80,8 @@ Process& RankSet::process(Rank rank) const {
 }
 
 std::optional<Ending> RankSet::ending_of(Rank rank) {
+  Slot& slot = slots_.at(rank);
+  gate_->answer(slot.board, slot.pipes, slot.request);
   const std::optional<Exit> exit = process(rank).wait_for({});
   if (!exit) return std::nullopt;
   return Ending::of_child(rank, process(rank).pid(), *exit, notes_.read(rank, notes_file(rank)));

@@ -61,6 +61,8 @@ class RankSet final : public Ranks {
     std::vector<LabelledPipe> pipes;
     std::unique_ptr<Process> process;
     StopWatch stop_watch;
+    bootstrap::BoardSlot board;
+    LocalGate::Request request;
     bool has_run = false;
   };
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -80,6 +81,19 @@ Synced sync_stream(std::FILE* stream) {
   if (!is_written) account.has_failed = true;
   result.is_written = !account.has_failed && std::ferror(stream) == 0;
   return result;
+}
+
+bool has_room_for_more(std::FILE* stream) {
+  constexpr off_t bytes = 256 << 10;
+  const int fd = ::fileno(stream);
+  struct stat file {};
+  rlimit size{};
+  if (::fstat(fd, &file) != 0 || ::getrlimit(RLIMIT_FSIZE, &size) != 0) return true;
+  if (S_ISCHR(file.st_mode)) return ::write(fd, "", 0) == 0 || errno != ENOSPC;
+  if (!S_ISREG(file.st_mode) || static_cast<rlim_t>(file.st_size + bytes) > size.rlim_cur)
+    return true;
+  return ::fallocate(fd, FALLOC_FL_KEEP_SIZE, file.st_size, bytes) == 0 ||
+         (errno != ENOSPC && errno != EDQUOT);
 }
 
 bool is_all_written() {

@@ -20,7 +20,7 @@ void print_whole(std::FILE* destination, std::string_view text);
 bool sync_file(int fd);
 bool sync_names_in(const std::filesystem::path& folder);
 
-// The next four are for `stdout` and `stderr`.
+// The next five are for `stdout` and `stderr`.
 
 /// From now on the stream counts as written only while `path` leads to its file, and that has all
 /// that was printed. Others find the output by that name.
@@ -33,6 +33,8 @@ struct Synced {
 };
 /// Waits until all that has been printed is on the disk, if the stream leads to one.
 Synced sync_stream(std::FILE* stream);
+/// Reserves room in its file for what filters may still hold. False if the disk is full.
+bool has_room_for_more(std::FILE* stream);
 /// Syncs both streams.
 bool is_all_written();
 /// Whether a write or a sync of either has ever failed. It waits for no disk.

@@ -73,6 +73,8 @@ struct Message {
     // Both ways.
     drainable,  ///< A process of the job has said that it heeds notices.
     debt,  ///< A save is to pass `number` unsent bytes of that stream. The supervisor repeats this.
+    gate,  ///< That process has set `Mark::asked` to `number`. The supervisor repeats this for a
+           ///< yes.
   };
 
   Kind kind = Kind::pulse;

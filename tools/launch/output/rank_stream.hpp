@@ -44,9 +44,10 @@ class RankStream {
   os::Descriptor pipe_;
   bootstrap::BoardSlot slot_;
   std::size_t index_ = 0;
-  bootstrap::OutputMarks marks_;
   std::uint64_t window_ = 0;
+  std::uint64_t taken_ = 0;
   std::uint64_t printed_ = 0;
+  std::uint64_t safe_ = 0;
   std::uint64_t told_ = 0;  ///< The end of the last debt.
   std::optional<Clock::time_point> wanted_since_;
 };

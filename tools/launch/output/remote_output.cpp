@@ -125,6 +125,19 @@ void RemoteOutput::gather(Flush& flush, const std::set<Place>& places) {
   after_printing([&flush] { flush.step = Flush::Step::written; });
 }
 
+/// In a lasting job, agents keep what cannot be written for the next supervisor.
+void RemoteOutput::answer(Place place, const Message& request) {
+  const auto lines = lines_[place].find({request.rank, request.process, 0});
+  if (lines != lines_[place].end()) errors().print(lines->second.quote_unfinished());
+  printers_[0].print({}, [this, place, request] {
+    if (!is_lasting_ && !has_room_for_more(stdout)) has_refused_ = true;
+    after_printing([this, place, request] {
+      if (lacks_any()) has_refused_ = true;
+      if (!has_refused_) agents_.send(place, request);
+    });
+  });
+}
+
 void RemoteOutput::set_draining(std::set<Place> places) {
   if (copies_) copies_->set_draining(std::move(places));
 }
@@ -147,6 +160,7 @@ void RemoteOutput::take(Place place, const Message& message) {
     debts_[place][{message.rank, message.process, message.stream}] = message.number;
     agents_.send(place, message);
   }
+  if (message.kind == Kind::gate && !is_handing_over_) answer(place, message);
   if (message.kind == Kind::ended) {
     std::erase_if(unended_[place], [&](const auto& each) {
       return each.first == message.rank && each.second <= message.process;

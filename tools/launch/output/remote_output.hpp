@@ -81,6 +81,7 @@ class RemoteOutput {
   };
 
   [[nodiscard]] bool lacks_any() const;
+  void answer(Place place, const Message& request);
   void write_off_debts_of(Place place);
   void write_off_debts();
   void gather(Flush& flush, const std::set<Place>& places);

@@ -23,7 +23,7 @@ NotesBoard::NotesBoard() : board_(::memfd_create("landfall-notes", MFD_CLOEXEC))
 BoardSlot NotesBoard::slot_of(Rank rank) const {
   struct stat status {};
   ::fstat(board_.get(), &status);
-  return {board_.get(), status.st_ino, offset_of(rank)};
+  return BoardSlot{board_.get(), status.st_ino, offset_of(rank)}.if_usable();
 }
 
 std::string NotesBoard::clear(Rank rank) {
