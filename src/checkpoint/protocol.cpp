@@ -252,8 +252,11 @@ std::vector<RestoredBlock> Protocol::read(const std::vector<PartId>& parts) {
     group_->together([&] { copies_->unpack(last_, check); });
     std::vector<PartId> wanted;
     std::ranges::set_union(parts, restored_, std::back_inserter(wanted));
+    // Spare copies may be the only ones with members that stay.
+    const detail::Notices& notices = OwnNode(node_).core().views.notices;
+    const bool do_all_stay = notices.unheld(group_->view().number()).leaving.empty();
     pairs_ = spread(*group_, *copies_,
-                    {.label = last_, .wanted = wanted, .drops_the_rest = true, .last_step = [this] {
+                    {.label = last_, .wanted = wanted, .drops_the_rest = do_all_stay, .last_step = [this] {
                        handover_->pass_on_if_leaving(last_);
                      }});
     handover_->note_keepers(pairs_);

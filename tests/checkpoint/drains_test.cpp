@@ -111,6 +111,18 @@ TEST(Drain, CopiesALastingStateBeforeTheProgramHasNotice) {
   drain.job.expect_to_resume_from(11);
 }
 
+/// Ranks 1 and 4 keep each other's copies.
+TEST(Drain, KeepsItsCopiesThroughAFaultBeforeTheChange) {
+  Draining drain(6);
+  ASSERT_THAT(drain.job.save(10), all_succeed());
+  drain.give_notice({1, 4});
+  drain.job.replace(2);
+  drain.job.expect_to_resume_from(10);
+  for (const Rank rank : {1, 4}) drain.job.close_abruptly(rank);
+  for (const Rank rank : {1, 4}) drain.job.lose(rank);
+  drain.job.expect_to_resume_from(10);
+}
+
 TEST(Drain, CopiesNoStateAheadThatChangesAnyway) {
   Draining drain(4);
   ASSERT_THAT(drain.job.save(11), all_succeed());
