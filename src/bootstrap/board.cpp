@@ -1,8 +1,11 @@
 #include "bootstrap/board.hpp"
 
+#include <fmt/format.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
+
+#include <filesystem>
 
 #include "bootstrap/environment.hpp"
 #include "bootstrap/text.hpp"
@@ -51,6 +54,20 @@ std::uint64_t BoardSlot::get(Mark mark, std::size_t stream) const {
 
 void BoardSlot::set(Mark mark, std::uint64_t value, std::size_t stream) const {
   if (file >= 0) std::ignore = ::pwrite(file, &value, sizeof value, place_of(*this, mark, stream));
+}
+
+void note_a_cleared_environment() {
+  namespace fs = std::filesystem;
+  if (!launchers_variable(notes_board_variable).empty()) return;
+  if (!launchers_variable("LANDFALL_SIZE").empty()) return;
+  std::error_code unknown;
+  for (const fs::path& link : fs::directory_iterator("/proc/self/fd", unknown)) {
+    const int file = parse_number<int>(link.filename().string()).value_or(-1);
+    struct stat status {};
+    if (fs::read_symlink(link, unknown) == fmt::format("/memfd:{} (deleted)", name_of_the_board) &&
+        ::fstat(file, &status) == 0)
+      BoardSlot{file, status.st_ino}.if_usable().set(Mark::cleared, 1);
+  }
 }
 
 }  // namespace landfall::bootstrap

@@ -10,7 +10,11 @@
 // notes, and then the marks of its output. See docs/internals/output.md.
 namespace landfall::bootstrap {
 
+inline constexpr const char* name_of_the_board = "landfall-notes";
+
 enum class Mark : std::uint8_t {
+  cleared,  ///< In the first slot. See `note_a_cleared_environment`.
+
   // For a `finish` whose output the job's keeper cannot follow.
   gate,    ///< The inode of the rank's standard output, if the launcher answers.
   asked,   ///< How often the rank has asked.
@@ -42,5 +46,9 @@ struct BoardSlot {
   [[nodiscard]] std::uint64_t get(Mark mark, std::size_t stream = 0) const;
   void set(Mark mark, std::uint64_t value, std::size_t stream = 0) const;
 };
+
+/// For a tool that runs a job of its own if it is given no size. If it has inherited a board but
+/// not the variables, a wrapper has cleared those, and the launcher should know.
+void note_a_cleared_environment();
 
 }  // namespace landfall::bootstrap

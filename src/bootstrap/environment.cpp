@@ -12,6 +12,7 @@
 #include <map>
 #include <thread>
 
+#include "bootstrap/board.hpp"
 #include "bootstrap/check_options.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/hosts/node_list.hpp"
@@ -410,6 +411,7 @@ Options read_environment(Options options, Place place) {
 }
 
 Options options_for_a_tool() {
+  note_a_cleared_environment();
   Options options = read_environment({}, Place::optional);
   check_options(options);
   return options;

@@ -37,6 +37,7 @@ enum class Note : std::uint16_t {
   keeps_copies = 128,        ///< Of a checkpoint, in its memory.
   left_sigterm_alone = 256,  ///< It is exiting, and has no handler of its own for that.
   uses_views = 512,
+  saw_a_lone_tool = 1024,  ///< Only the launcher adds this, from `Mark::cleared`.
 };
 
 struct Notes {

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # As launcher/hidden_replays_run_alone.sh, but a script's file hides the replay from the launcher too. CONTROL: the job has --stage.
-# Known issue: the graph ran twice
 source "$(dirname "$0")/../harness/graphs.sh"
 chain graph.csv 2 10
 echo "exec env -i PATH=$PATH TMPDIR=$TMPDIR landfall replay graph.csv --workers 1 --json" >rank

@@ -18,7 +18,7 @@ off_t offset_of(Rank rank) { return static_cast<off_t>(rank * BoardSlot::bytes);
 
 }  // namespace
 
-NotesBoard::NotesBoard() : board_(::memfd_create("landfall-notes", MFD_CLOEXEC)) {}
+NotesBoard::NotesBoard() : board_(::memfd_create(bootstrap::name_of_the_board, MFD_CLOEXEC)) {}
 
 BoardSlot NotesBoard::slot_of(Rank rank) const {
   struct stat status {};
@@ -43,7 +43,10 @@ bootstrap::Notes NotesBoard::read(Rank rank, const std::filesystem::path& file) 
   for (std::size_t at = 0; at < text.size(); ++at) {
     if (text[at] != '\0') known[at] = text[at];
   }
-  return bootstrap::Notes::parse(records + known);
+  bootstrap::Notes notes = bootstrap::Notes::parse(records + known);
+  if (BoardSlot{board_.get()}.get(bootstrap::Mark::cleared) != 0)
+    notes.sum |= static_cast<unsigned>(bootstrap::Note::saw_a_lone_tool);
+  return notes;
 }
 
 }  // namespace landfall::launch
