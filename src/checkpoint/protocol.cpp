@@ -255,10 +255,11 @@ std::vector<RestoredBlock> Protocol::read(const std::vector<PartId>& parts) {
     // Spare copies may be the only ones with members that stay.
     const detail::Notices& notices = OwnNode(node_).core().views.notices;
     const bool do_all_stay = notices.unheld(group_->view().number()).leaving.empty();
-    pairs_ = spread(*group_, *copies_,
-                    {.label = last_, .wanted = wanted, .drops_the_rest = do_all_stay, .last_step = [this] {
-                       handover_->pass_on_if_leaving(last_);
-                     }});
+    pairs_ = spread(
+        *group_, *copies_,
+        {.label = last_, .wanted = wanted, .drops_the_rest = do_all_stay, .last_step = [this] {
+           handover_->pass_on_if_leaving(last_);
+         }});
     handover_->note_keepers(pairs_);
   }
   std::vector<RestoredBlock> blocks;

@@ -27,6 +27,7 @@ constexpr const char* own_files =
 // dying rank made during the first. It waits inside the job folder, since that path may lead to
 // another job's by then. Only the default one may have been made again, after a cleaner. Landfall's
 // files all begin as drafts, so one that has another mode than a new draft is the user's.
+// A tree with any file in it stays whole, as a repository needs its empty folders.
 constexpr const char* clean_up = R"sh(
 trap '' HUP INT QUIT TERM USR1 USR2 ALRM XCPU VTALRM PROF IO PWR $(seq 34 64)
 [ /proc/self -ef /proc/$$ ] && list='cat /proc/[0-9]*/stat' || list=:
@@ -35,6 +36,7 @@ owner=$(stat -c %u "$1" || id -u)
 groups=$(awk -v list="$list" '$1 == "+" { live[$2] } $1 == "-" { delete live[$2] }
   END { for (group in live) { print "-" group; is_any = 1 }
         while (is_any && (list | getline) > 0) if (sub(/.*\) /, "") && $4 in live) print "-" $3 }')
+while read -r _; do :; done
 [ -z "$groups" ] || kill -s KILL -- $groups
 is_own() { [ ! -L "$1" ] && [ "$(stat -c %u "$1")" = "$owner" ]; }
 [ "$2" != "$1/job" ] || { is_own "$1" && cd "$2"; } || set -- "$1"
@@ -43,7 +45,10 @@ remove() {
     mode=$(stat -c %a "$(mktemp .draft-XXXXXX)") || mode=600
     find . -maxdepth 2 \( -type l -name network -o -type f -perm "$mode" \) | grep -E "$3" |
       xargs rm -f left-by-landfall
-    find . -mindepth 1 -type d ! -path '*/checkpoint-*' -empty -delete
+    for top in * .[!.]*; do
+      [ -n "$(find "./$top" \( ! -type d -o -name 'checkpoint-*' \) -print -quit)" ] ||
+        find "./$top" -type d -empty -delete
+    done
   }
   [ ! "$2" -ef . ] || rmdir -- "$2"
   is_left=$?

@@ -72,7 +72,8 @@ int Supervisor::run() {
   see_to_deadlines(Clock::now());
   demands_.signal = interrupted_by_ == 0 && closes_at_work_ ? SIGTERM : interrupted_by_;
   for (const Ending& end : endings_) {
-    demands_.must_be_joined |= end.notes.has(bootstrap::Note::saw_a_lone_tool) && ranks_.size() > 1 && history().jobs().empty();
+    demands_.must_be_joined |= end.notes.has(bootstrap::Note::saw_a_lone_tool) &&
+                               ranks_.size() > 1 && history().jobs().empty();
   }
   const JobStatus status = status_of(endings_, history(), demands_);
   if (!status.reason.empty()) say(status.reason);
