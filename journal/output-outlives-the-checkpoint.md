@@ -34,11 +34,21 @@ arrived, that `write` had returned, that a deputy would catch up, or that `srun`
 | A detached job on four hosts prints 200 MiB, and `attach` reads it | 5.4, 5.2 and 4.9 s | 6.9, 7.0 and 4.9 s |
 | A local job of four ranks saves once and finishes | 244, 244 and 152 ms | 318, 229 and 170 ms |
 
-**What stays open.** A host that is lost takes along the lines that its agent has not sent, even of
-steps that were saved. To prevent that, each save would have to wait for the output. But saves must go on while nobody reads
-it, and the lines are then only on their host. Nor can the launcher tell afterwards whether there
-were any, so it would have to fail every job that loses a host.
+## Lines of saved steps
 
-Output that passes a filter of the rank's own, or another launcher, cannot be
-followed. To refuse `finish` there would break every `solver | tee`, and a filter may hold its
-buffer until the rank exits, which comes after `finish`.
+This entry first called [their loss](bugs/lost-host-takes-saved-lines.md) beyond repair, since saves must go on while nobody reads, and the
+launcher cannot tell afterwards what a host had. But it can be told beforehand.
+
+| Option | Why, or why not |
+|---|---|
+| Every commit passes the keeper's gate | A round trip to all agents and a turn of the keeper for each commit, even in a job that prints nothing. One silent agent would stop all saves |
+| The agent empties the pipes at each save | While nobody reads, the supervisor's memory grows without a bound |
+| Fail each job that loses a host | One ordinary fault would end it |
+| Skip the save after a while | Programs that never expected `save_skipped` would end because an agent is stopped |
+| **The rank waits for its agent's count, and a debt stands in for lines that are held up** | Chosen. A silent rank pays a few reads of a file in memory |
+
+Only the last was built. Its first form counted a debt as lost when the agent was given up. A job that finished within those 34 s still gave 0,
+so the gate now counts open debts too.
+
+**What stays open.** A debt of the supervisor's own host goes with that host. Lines in a rank's own buffer or filter have not been printed
+as far as anyone can tell, and [nor has a result there](bugs/finish-misses-a-filters-result.md). `View::commit` does not wait for lines.

@@ -15,3 +15,8 @@ looks for the supervisor for 10 s, since the two may be started together.
 a job had died with all its hosts, someone would have to remove the mark.
 
 **Test.** `pool/lone_first_host_founds_a_second_job` was an expected failure. It now also wants work on that host again.
+
+**What no fix can reach.** A mark beside the secret was added later. Suppose that all listed hosts come back without it, and reach none of the
+job's present hosts. They then have the same files and hear the same answers as on the job's first day, when they must found it. Only the checkpoint
+folder differs, and it looks like that of a job which has died, from which they must resume. To wait there for a sign of a running job would need a
+lease, and a paused job would still lose it. Of the two jobs, only one goes on saving. `pool/hosts_with_new_disks_found_a_second_job` shows it.

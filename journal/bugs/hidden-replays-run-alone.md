@@ -10,10 +10,12 @@ only under `--stage`.
 **Fix.** It also demands one if its command line names either, so the job fails and says why. A command that sets
 `LANDFALL_SIZE` means each to run alone.
 
-**What remains.** If a script's file hides that command too, no fix is possible while both keep their manuals. The launcher then sees
-N commands that exit with 0 and never join, as `hostname` does. Each replay sees what it sees when a user types it. `--stage` tells the
-launcher.
+If a script's file hides that command too, the replay has still inherited the descriptor of the launcher's board. It leaves a mark there,
+with the same effect. This entry first said that no fix was possible, having overlooked the descriptor.
 
-**Test.** `launcher/hidden_replays_run_alone`, and `launcher/scripted_replays_run_alone` for what remains.
+**What remains.** A wrapper may close that too. The launcher then sees N commands that exit with 0 and never join, as `hostname` does. Only
+its ancestors would tell such a replay from one that a user types, and a container hides those. `--stage` tells the launcher.
+
+**Test.** `launcher/hidden_replays_run_alone` and `scripted_replays_run_alone`, and `sealed_replays_run_alone` for what remains.
 
 **Cost.** None.
