@@ -16,7 +16,7 @@ leader's draft at the step that it had reached. A member's partner holds its par
 
 Files were opened with `O_TRUNC`. A retired writer that woke could then have cut a file that its partner had finished, so that flag is gone.
 
-**Test.** `checkpoints/changes_starve_the_folder`, `TwoLevels.AWriteOutlivesChangesOfMembersAndItsOwnCheckpoint` and the three after it.
+**Test.** `checkpoints/changes_starve_the_folder` and `folder_keeps_up_with_changes`, `TwoLevels.AWriteOutlivesChangesOfMembersAndItsOwnCheckpoint` and the three after it.
 
 **Cost.** Such a write holds twice its share of memory, and a restore takes one more small allreduce. The claim of the draft, a few
 requests, must still fit into one view. A call that has not returned for 10 minutes is given up at the next change.
