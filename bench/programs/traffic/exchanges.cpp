@@ -1,11 +1,10 @@
 // The experiments in which rank 0 asks, and times the answers.
 
-#include <cstdlib>
 #include <latch>
 #include <memory>
 #include <thread>
 
-#include "traffic/traffic.hpp"
+#include "traffic/wiring.hpp"
 
 namespace landfall::programs {
 namespace {
@@ -67,15 +66,6 @@ class Exchange {
   std::vector<Bytes> inboxes_;
 };
 
-/// The launcher has no setting for the depth of a port, so this goes into its switch's namespace.
-void make_own_port_shallow() {
-  constexpr const char* command =
-      R"(nsenter --net="$LANDFALL_JOB_DIR/network/ns/net" /sbin/tc qdisc change dev port0 root )"
-      "handle 1: tbf rate 10gbit burst 128kb limit 256kb";
-  // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe): a fixed command, from one thread
-  if (std::system(command) != 0) fail("this needs the switch of `landfall run --link 10gbit`");
-}
-
 /// How many times as long `count` messages take if each has eight more than `bytes`.
 double step_ratio(const Node& node, std::size_t bytes, std::size_t count) {
   Exchange at(node, 8, bytes, count);
@@ -112,7 +102,7 @@ Figures after_pause(const Node& node) {
 Figures shallow_port(const Node& node) {
   Exchange exchange(node, 8, 64 << 10, std::max<Rank>(24 / (node.size() - 1), 1));
   const double deep_us = exchange.median_us(60, 2ms);
-  if (node.rank() == 0) make_own_port_shallow();
+  if (node.rank() == 0) reshape_own_link(node, "10gbit", "256kb");
   return {{"baseline_us", deep_us}, {"exchange_us", exchange.median_us(40, 2ms)}};
 }
 

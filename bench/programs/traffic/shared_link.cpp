@@ -1,34 +1,20 @@
 #include <thread>
 #include <utility>
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-
 #include "traffic/stream.hpp"
+#include "traffic/wiring.hpp"
 
 namespace landfall::programs {
 namespace {
 
 using namespace std::chrono_literals;
 namespace asio = boost::asio;
-using asio::ip::tcp;
 
 /// An ordinary socket that streams from `sender` to rank 0 while this lives. Every rank makes one.
 class PlainStream {
  public:
-  PlainStream(const Node& node, Rank sender) : node_(node) {
-    // Rank 0's address behind the switch of `landfall run --link`. Anywhere else the bind fails,
-    // and so nobody connects.
-    const tcp::endpoint rank_0(asio::ip::make_address("198.18.0.1"), 7000 + sender);
-    tcp::acceptor acceptor =
-        node.rank() == 0 ? tcp::acceptor(context_, rank_0) : tcp::acceptor(context_);
-    meet(node);
-    if (node.rank() == 0) acceptor.accept(socket_);
-    if (node.rank() == sender) {
-      socket_.open(rank_0.protocol());
-      setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
-      socket_.connect(rank_0);
-    }
+  PlainStream(const Node& node, Rank sender)
+      : node_(node), socket_(connect_to_rank_0(node, context_, sender)) {
     if (socket_.is_open())
       thread_ = std::jthread([this](const std::stop_token& stop) { flow(stop); });
   }
@@ -49,7 +35,7 @@ class PlainStream {
 
   const Node& node_;
   asio::io_context context_;
-  tcp::socket socket_{context_};
+  PlainSocket socket_;
   std::atomic<std::uint64_t> bytes_ = 0;
   std::jthread thread_;
 };
