@@ -125,6 +125,7 @@ class BulkStar::Host final : public BulkHost, public BulkClient {
   std::map<Token, End*> sockets;
   bool is_paused = false;
   double read_rate = 0;
+  double link_rate = 0;  ///< 0 is that of the star.
   Shaper reading;
   Shaper out;
   Shaper in;
@@ -308,12 +309,18 @@ void BulkStar::pause(Rank rank) { hosts_[rank]->is_paused = true; }
 
 void BulkStar::limit_reading(Rank rank, double rate) { hosts_[rank]->read_rate = rate; }
 
+void BulkStar::limit_link(Rank rank, double rate) { hosts_[rank]->link_rate = rate; }
+
+double BulkStar::link_rate_of(Rank rank) const {
+  return hosts_[rank]->link_rate > 0 ? hosts_[rank]->link_rate : physics.link_rate;
+}
+
 void BulkStar::carry(Rank from, Rank to, std::uint64_t bytes,
                      const std::function<void()>& on_arrival) {
-  const Time left_at = hosts_[from]->out.pass(now_, bytes, physics.link_rate, link_burst_bytes);
+  const Time left_at = hosts_[from]->out.pass(now_, bytes, link_rate_of(from), link_burst_bytes);
   const Duration waited = left_at - now_;
   const auto enter_port = [=, this] {
-    const Time arrives_at = hosts_[to]->in.pass(now_, bytes, physics.link_rate, link_burst_bytes);
+    const Time arrives_at = hosts_[to]->in.pass(now_, bytes, link_rate_of(to), link_burst_bytes);
     if (bytes >= segment_bytes) queue_delays_.push_back(waited + (arrives_at - now_));
     at(arrives_at, on_arrival);
   };

@@ -46,6 +46,8 @@ class BulkStar {
   void pause(Rank rank);
   /// Its threads take only so many bits a second out of their sockets.
   void limit_reading(Rank rank, double rate);
+  /// Its link is slower than the others, each way.
+  void limit_link(Rank rank, double rate);
   void run_for(Duration length);
   /// Returns how long the messages that have been started took to arrive.
   Duration finish();
@@ -86,6 +88,7 @@ class BulkStar {
 
   void at(Time time, std::function<void()> action);
   void step();
+  [[nodiscard]] double link_rate_of(Rank rank) const;
   void carry(Rank from, Rank to, std::uint64_t bytes, const std::function<void()>& on_arrival);
   void connect(Rank receiver, Rank sender, int packets_left);
   void transmit(Pipe& pipe);

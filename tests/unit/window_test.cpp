@@ -92,6 +92,70 @@ TEST_P(EitherWay, GivesTheLinkToOthersWhenTheUrgentPeerStops) {
   EXPECT_GT(hub.measure(100ms), 0.9);
 }
 
+/// Rank 0 has a link of 10 Gbit/s, and its peers take those rates in turn.
+class SlowPeers : public BulkStar {
+ public:
+  SlowPeers(Way way, Rank peers, const std::vector<double>& rates)
+      : BulkStar(peers + 1, {}), way_(way), peers_(peers), slowest_(std::ranges::min(rates)) {
+    for (Rank peer = 1; peer <= peers; ++peer) limit_link(peer, rates[peer % rates.size()]);
+  }
+
+  /// Moves a tile for each peer, again and again. Returns the least time over the time it took.
+  double efficiency(std::uint64_t bytes, int rounds, bool is_ranked = false) {
+    double took = 0;
+    for (int round = 0; round < rounds; ++round) {
+      for (Rank peer = 1; peer <= peers_; ++peer) {
+        const std::int32_t priority = is_ranked ? -static_cast<std::int32_t>(peer) : 0;
+        way_ == Way::in ? start(peer, 0, bytes, priority) : start(0, peer, bytes, priority);
+      }
+      took += seconds(finish());
+      run_for(20ms);
+    }
+    const double least =
+        std::max(8 * static_cast<double>(bytes) / slowest_, seconds_on_link(*this, bytes * peers_));
+    return rounds * least / took;
+  }
+
+ private:
+  Way way_;
+  Rank peers_;
+  double slowest_;
+};
+
+TEST_P(EitherWay, KeepsEverySlowPeerBusyFromTheFirstTiles) {
+  EXPECT_GT(SlowPeers(GetParam(), 8, {200e6}).efficiency(4 * mib, 1), 0.9);
+  EXPECT_GT(SlowPeers(GetParam(), 40, {100e6}).efficiency(4 * mib, 1), 0.9);
+  EXPECT_GT(SlowPeers(GetParam(), 12, {100e6, 200e6, 400e6}).efficiency(4 * mib, 3), 0.9);
+}
+
+TEST_P(EitherWay, KeepsEverySlowPeerBusyThoughBurstsEndBeforeATrialCould) {
+  EXPECT_GT(SlowPeers(GetParam(), 12, {200e6}).efficiency(mib, 10), 0.9);
+}
+
+TEST_P(EitherWay, KeepsEverySlowPeerBusyThoughTheirPrioritiesDiffer) {
+  EXPECT_GT(SlowPeers(GetParam(), 20, {300e6}).efficiency(4 * mib, 4, true), 0.9);
+}
+
+TEST_P(EitherWay, LeavesNoSlowPeersToFinishAloneOnALinkThatTheyFillTogether) {
+  EXPECT_GT(SlowPeers(GetParam(), 20, {1e9}).efficiency(4 * mib, 4), 0.9);
+}
+
+TEST_P(EitherWay, ServesTheUrgentPeerAloneSoonAfterItsOwnLinkProvesTheSlowOne) {
+  Hub hub(GetParam(), 20, {.link_rate = 1e9}, 150ms);
+  EXPECT_GT(hub.measure(1s), 0.95);
+  EXPECT_GT(hub.urgent_part(), 0.85);
+  EXPECT_LT(hub.queue_delay(0.99), 3ms);
+}
+
+TEST_P(EitherWay, ServesTheUrgentPeerAloneAgainOnceThePathsAreFast) {
+  Hub hub(GetParam(), 8, {.path_rate = 200e6});
+  EXPECT_GT(hub.measure(), 0.95 * 8 * 200e6 / 10e9);
+  hub.physics.path_rate = 0;
+  hub.run_for(200ms);
+  EXPECT_GT(hub.measure(200ms), 0.95);
+  EXPECT_GT(hub.urgent_part(), 0.9);
+}
+
 INSTANTIATE_TEST_SUITE_P(Window, EitherWay, testing::Values(Way::in, Way::out),
                          [](const auto& info) { return info.param == Way::in ? "In" : "Out"; });
 
@@ -296,6 +360,14 @@ TEST(Window, KeepsEveryLinkBusyInAnAllToAllWhateverTheOrderOfPosting) {
     EXPECT_LT(seconds(star.finish()), 1.25 * seconds_on_link(star, 2 * mib * (ranks - 1)));
     EXPECT_LT(star.queue_delay(0.99), 2ms);
   }
+}
+
+/// Each stream is answered several times a second, whoever's turn it is.
+TEST(Window, KeepsTheQueueShortAndTheOrderThoughAHundredReceiversWait) {
+  Hub hub(Way::out, 100, {.link_rate = 500e6}, 2s);
+  EXPECT_GT(hub.measure(2s), 0.95);
+  EXPECT_LT(hub.queue_delay(0.99), 15ms);
+  EXPECT_GT(hub.urgent_part(), 0.6);
 }
 
 TEST(Window, GivesEqualSendersEqualTurns) {

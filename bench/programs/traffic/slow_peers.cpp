@@ -23,8 +23,8 @@ class Fan {
   Fan(const Node& node, const FanShape& shape, bool hub_sends)
       : node_(node), shape_(shape), sends_((node.rank() == 0) == hub_sends) {
     while (tile_.size() < shape.tile_bytes) {
-      const auto part = payload(tile_.size(),
-                                std::min(shape.tile_bytes - tile_.size(), largest_payload_bytes));
+      const auto part =
+          payload(tile_.size(), std::min(shape.tile_bytes - tile_.size(), largest_payload_bytes));
       tile_.insert(tile_.end(), part.begin(), part.end());
     }
     for (Rank peer = 1; peer < node.size(); ++peer) {

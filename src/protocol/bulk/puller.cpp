@@ -58,7 +58,7 @@ void Puller::pull(const Transfer& transfer, std::uint64_t from, std::uint64_t to
                                        transfer.operation->least_size_class),
       .round = rounds_.enter(transfer.peer, transfer.priority, transfer.operation->size),
       .distance = config_.rank - transfer.peer};
-  ++source.pulls;
+  if (source.pulls++ == 0) ++busy_sources_;
   source.missing_bytes += pull.missing_bytes;
   if (pull.missing_bytes > 0) pull.ungranted.push_back({from, pull.missing_bytes});
   settle(pull);
@@ -103,7 +103,7 @@ void Puller::settle(Pull& pull) {
   const bool has_failed = pull.ending || pull.bad_buffer != BadBuffer::none;
   if (pull.users == 0 && (has_failed || pull.ungranted.empty())) {
     assert(has_failed || pull.missing_bytes == 0);
-    --source.pulls;
+    if (--source.pulls == 0) --busy_sources_;
     source.missing_bytes -= pull.missing_bytes;
     Operation* const operation = pull.operation;
     if (has_failed) rounds_.refund(source.rank, pull.priority, operation->size, pull.missing_bytes);

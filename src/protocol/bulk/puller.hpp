@@ -233,6 +233,7 @@ class Puller {
   List<Source, &Source::awaiting_stream> awaiting_stream_;  ///< Longest wait first.
   List<Source, &Source::awaiting_stream> giving_way_;       ///< They get one after those.
   std::uint64_t wanting_sources_ = 0;  ///< With something to grant, whether ready or not.
+  std::uint64_t busy_sources_ = 0;     ///< With any pull.
   std::uint64_t wants_begun_ = 0;
   Table<Pull> pulls_;
   List<Pull, &Pull::resting> resting_;  ///< Until the next tick.

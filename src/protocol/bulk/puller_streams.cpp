@@ -55,6 +55,8 @@ void Puller::open_streams(Source& source) {
     if (!source.awaiting_stream.is_linked()) queue.push_back(source);
     return;
   }
+  // The sender has many to serve first, and its sockets may not be enough for two streams each.
+  if (source.share.waiting_window_bytes > 0) return;
   // A spare stream lets an urgent message pass, and a long backlog may show that more flows pay.
   // No flow is worth a dial for only a few round trips.
   const bool has_backlog = source.missing_bytes > long_backlog_bytes;

@@ -12,6 +12,11 @@ struct RateSample {
   std::uint64_t chunk_bytes = 0;
   std::uint64_t arrived_bytes = 0;
   Duration elapsed{};
+
+  [[nodiscard]] double bytes_per_second() const {
+    return static_cast<double>(arrived_bytes) /
+           std::chrono::duration<double>(elapsed + 1ns).count();
+  }
 };
 
 /// The mean of some samples.
@@ -21,6 +26,12 @@ class RateMeter {
     bytes_ += sample.chunk_bytes;
     arrived_bytes_ += sample.arrived_bytes;
     elapsed_ += sample.elapsed;
+  }
+
+  /// Makes the samples so far count for less than those to come.
+  void fade() {
+    arrived_bytes_ -= arrived_bytes_ / 4;
+    elapsed_ -= elapsed_ / 4;
   }
 
   /// Of the chunks that were sampled.

@@ -64,6 +64,10 @@ bool Supplier::SupplyStream::must_close() {
          (std::exchange(lost_a_message, false) && std::ranges::any_of(chunks, is_withdrawn));
 }
 
+unsigned Supplier::SupplyStream::most_ticks_waited() const {
+  return chunks_done == 0 && admitted == 0 ? max_ticks_for_a_first_chunk : max_ticks_waited;
+}
+
 bool Supplier::SupplyStream::goes_before(const SupplyStream& other) const {
   return urgency.outranks(other.urgency) && receiver->share.counted_flights > 0;
 }
@@ -74,11 +78,6 @@ Duration Supplier::SupplyStream::least_round_trip_nearby() const {
     if (other->own_round_trip > Duration::zero()) least = std::min(least, other->own_round_trip);
   }
   return least;
-}
-
-std::size_t Supplier::Receiver::busy_streams() const {
-  return std::ranges::count_if(streams,
-                               [](const SupplyStream* each) { return !each->chunks.empty(); });
 }
 
 void Supplier::expose(const Transfer& transfer) {
@@ -207,8 +206,17 @@ void Supplier::read_grants(SupplyStream& stream) {
   if (!sound) return close(stream);
   stream.connection->keep(bytes);
   stream.quiet_ticks = 0;
-  if (stream.receiver->busy_streams() == 0) stream.receiver->pacing.note_pause();
+  recount(*stream.receiver);
+  if (!stream.receiver->is_busy) stream.receiver->pacing.note_pause();
   requeue(stream);
+}
+
+/// Follows every change to the receiver's chunks.
+void Supplier::recount(Receiver& receiver) {
+  const bool is_busy = std::ranges::any_of(
+      receiver.streams, [](const SupplyStream* each) { return !each->chunks.empty(); });
+  if (std::exchange(receiver.is_busy, is_busy) != is_busy)
+    is_busy ? ++busy_receivers_ : --busy_receivers_;
 }
 
 bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
@@ -283,6 +291,8 @@ void Supplier::requeue(SupplyStream& stream) {
     stream.waiting_by_urgency.unlink();
     return;
   }
+  if (stream.ticks_waited + 1 >= stream.most_ticks_waited() && !stream.due.is_linked())
+    due_.push_back(stream);
   if (!stream.waiting.is_linked()) waiting_.push_back(stream);
   if (!stream.waiting_by_urgency.is_linked()) waiting_by_urgency_.insert(stream);
 }
@@ -330,6 +340,7 @@ bool Supplier::write_some(LoopIndex loop) {
                       .flows = flows,
                       .is_crowded = host_.is_crowded(now),
                       .is_shared = !is_alone || !waits_only(stream.peer)};
+  window_.note_late_movers(report.is_crowded);
   const Moved moved = move_unlocked(host_, stream, stream.written + run.chunks().size(),
                                     [&] { return write_run(*stream.connection, run, report); });
   note_written(stream, moved.bytes, now);
@@ -360,11 +371,13 @@ void Supplier::close(SupplyStream& stream) {
     for (Chunk& chunk : stream.chunks) window_.abandon(chunk.flight);
     stream.waiting.unlink();
     stream.waiting_by_urgency.unlink();
+    stream.due.unlink();
     stream.writing.unlink();
     stream.active.unlink();
     pages_.detach(stream);
-    auto& streams = std::exchange(stream.receiver, nullptr)->streams;
-    streams.erase(std::ranges::find(streams, &stream));
+    Receiver& receiver = *std::exchange(stream.receiver, nullptr);
+    receiver.streams.erase(std::ranges::find(receiver.streams, &stream));
+    recount(receiver);
   }
   for (; stream.chunks.size() > stream.chunks_in_use; stream.chunks.pop_back()) {
     let_go_of(stream.chunks.back());
@@ -407,13 +420,12 @@ void Supplier::examine(SupplyStream& stream) {
     stream.blocked = false;
     requeue_and_wake(stream, control_loop);
   }
-  const bool is_untried = stream.chunks_done == 0 && stream.admitted == 0;
   if (++stream.quiet_ticks > 2 * config_.retire_after() / config_.pace()) {
     close(stream);  // The receiver gave this one up long ago, and its close did not get through.
-  } else if (stream.waiting.is_linked() &&
-             ++stream.ticks_waited >=
-                 (is_untried ? max_ticks_for_a_first_chunk : max_ticks_waited)) {
-    admit_chunk(stream, host_.clock(), control_loop);
+  } else if (stream.waiting.is_linked()) {
+    ++stream.ticks_waited >= stream.most_ticks_waited()
+        ? admit_chunk(stream, host_.clock(), control_loop)
+        : requeue(stream);
   }
 }
 

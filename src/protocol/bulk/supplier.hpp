@@ -75,11 +75,14 @@ class Supplier {
     bool yielding = false;         ///< To a stream that outranks it.
     ListHook waiting{};
     SetHook waiting_by_urgency{};
+    ListHook due{};
     ListHook active{};
     ListHook writing{};
 
     bool operator<(const SupplyStream& other) const { return urgency < other.urgency; }
     [[nodiscard]] bool must_close();
+    /// Until its grant is answered whatever the window says.
+    [[nodiscard]] unsigned most_ticks_waited() const;
     /// Whether it is more urgent, and its receiver has not stopped.
     [[nodiscard]] bool goes_before(const SupplyStream& other) const;
     /// Of all streams to its receiver. One that opened behind a queue never saw the path empty.
@@ -93,9 +96,8 @@ class Supplier {
     absl::InlinedVector<SupplyStream*, 4> streams;
     Window::Share share;
     Pacing pacing;
+    bool is_busy = false;    ///< It has granted chunks that have not arrived.
     bool has_moved = false;  ///< Since the last tick.
-
-    [[nodiscard]] std::size_t busy_streams() const;
   };
 
   void shed_streams(std::size_t room);
@@ -108,7 +110,7 @@ class Supplier {
   void requeue_and_wake(SupplyStream& stream, LoopIndex caller);
   [[nodiscard]] Duration long_queue_time() const;
   [[nodiscard]] bool has_long_queue(Time now) const;
-  SupplyStream* choose_waiting(bool is_alone);
+  SupplyStream* choose_waiting(bool is_alone, Time now);
   Time admit_waiting(Time now, LoopIndex caller);
   void find_delivered_chunks(Time now);
   [[nodiscard]] bool overtakes_all(const SupplyStream& stream) const;
@@ -116,7 +118,9 @@ class Supplier {
   [[nodiscard]] std::uint32_t rivals_of(const SupplyStream& stream) const;
   /// Whether no other receiver's grant waits for the window.
   [[nodiscard]] bool waits_only(Rank peer) const;
-  [[nodiscard]] std::uint64_t busy_receivers() const;
+  [[nodiscard]] std::uint64_t waiting_receivers() const;
+  [[nodiscard]] bool has_one_priority() const;
+  void recount(Receiver& receiver);
   void admit_chunk(SupplyStream& stream, Time now, LoopIndex caller);
   [[nodiscard]] Time yields_until(const SupplyStream& stream, Time now) const;
   Time resume_yielders(Time now, LoopIndex caller);
@@ -137,12 +141,15 @@ class Supplier {
   std::map<Token, SupplyStream> streams_;
   List<SupplyStream, &SupplyStream::waiting> waiting_;  ///< Longest wait first.
   SortedSet<SupplyStream, &SupplyStream::waiting_by_urgency> waiting_by_urgency_;
+  /// Those of them that the next tick would answer whatever the window says.
+  List<SupplyStream, &SupplyStream::due> due_;
   List<SupplyStream, &SupplyStream::active> active_;    ///< With admitted chunks to send.
   List<SupplyStream, &SupplyStream::writing> writing_;  ///< Those of them that may write now.
   Time link_busy_until_{};
   Time next_search_{};   ///< For delivered chunks.
   Time queued_at_{};     ///< When a grant last waited for the window.
   Time queued_since_{};  ///< Some have ever since, with no long break.
+  std::uint64_t busy_receivers_ = 0;
   std::uint64_t admissions_ = 0;
 };
 

@@ -52,10 +52,15 @@ bool Supplier::has_long_queue(Time now) const {
 }
 
 /// It passes over only receivers that have chunks in flight, however many others wait.
-Supplier::SupplyStream* Supplier::choose_waiting(bool is_alone) {
+Supplier::SupplyStream* Supplier::choose_waiting(bool is_alone, Time now) {
   const auto may_have_more = [&](const SupplyStream& stream) {
     return is_alone || window_.allows(stream.receiver->share);
   };
+  // All at one tick, their chunks would overflow the link's queue.
+  if (admissions_ % 2 == 1 && has_long_queue(now)) {
+    const auto due = std::ranges::find_if(due_, may_have_more);
+    if (due != due_.end()) return &*due;
+  }
   if (admissions_ % fairness_period == 0) {
     const auto starved = std::ranges::find_if(waiting_, [&](const SupplyStream& stream) {
       return !stream.urgency.takes_turns_with(waiting_by_urgency_.begin()->urgency) &&
@@ -72,7 +77,7 @@ bool Supplier::waits_only(Rank peer) const {
                              [peer](const SupplyStream& stream) { return stream.peer == peer; });
 }
 
-std::uint64_t Supplier::busy_receivers() const {
+std::uint64_t Supplier::waiting_receivers() const {
   PeerCount receivers;
   for (const SupplyStream& stream : waiting_) {
     if (receivers.is_full()) break;
@@ -81,10 +86,16 @@ std::uint64_t Supplier::busy_receivers() const {
   return receivers.count();
 }
 
+bool Supplier::has_one_priority() const {
+  return have_one_priority(waiting_by_urgency_) &&
+         (waiting_.empty() || active_.empty() ||
+          active_.front().urgency.negated_priority == waiting_.front().urgency.negated_priority);
+}
+
 Time Supplier::admit_waiting(Time now, LoopIndex caller) {
   window_.expire(now);
   window_.note_backlog(host_.has_backlog(now));
-  window_.note_waiting(busy_receivers());
+  window_.note_demand({waiting_receivers(), busy_receivers_, has_one_priority()});
   while (!waiting_.empty()) {
     SupplyStream& most_urgent = *waiting_by_urgency_.begin();
     if (overtakes_all(most_urgent)) {
@@ -94,7 +105,7 @@ Time Supplier::admit_waiting(Time now, LoopIndex caller) {
     // A lone receiver's own window already bounds the queue.
     const bool alone =
         waits_only(most_urgent.peer) && window_.is_used_only_by(most_urgent.receiver->share);
-    SupplyStream* const best = choose_waiting(alone);
+    SupplyStream* const best = choose_waiting(alone, now);
     if (best == nullptr) return window_.deadline();
     const bool is_short =
         best->urgency.size_class < size_class_of(window_.chunk_bytes(best->receiver->share));
@@ -146,6 +157,7 @@ void Supplier::admit_chunk(SupplyStream& stream, Time now, LoopIndex caller) {
   stream.ticks_waited = 0;
   stream.waiting.unlink();
   stream.waiting_by_urgency.unlink();
+  stream.due.unlink();
   requeue_and_wake(stream, caller);
 }
 

@@ -18,11 +18,21 @@ class Trials {
 
   [[nodiscard]] std::uint64_t count() const { return trial_.value_or(settled_); }
   [[nodiscard]] bool is_trying() const { return trial_.has_value(); }
+  [[nodiscard]] bool is_trying_fewer() const { return is_trying() && !widening_; }
+  /// Whether the last trial failed.
+  [[nodiscard]] bool is_resting() const { return rests_ > 0; }
 
-  /// Measures the rate over a few windows, and then calls `note_rate`.
-  void note_sample(const RateSample& sample, std::uint64_t window_bytes, std::uint64_t most);
+  /// Measures the rate over a few windows, and then calls `note_rate` and returns it.
+  std::optional<double> note_sample(const RateSample& sample, std::uint64_t window_bytes,
+                                    std::uint64_t most);
   /// Takes the rate achieved with `count()`, and picks the next number, from 1 to `most`.
   void note_rate(double bytes_per_second, std::uint64_t most);
+  /// Ends the trial under way as a failure.
+  void give_up();
+  /// The next trial is to be of fewer.
+  void prefer_fewer() { widening_ = false; }
+  /// Tries twice the number now, which must beat that rate.
+  void try_more(double bytes_per_second);
   /// Whether a trial that fails is followed by a long rest, even if it is the first.
   void set_reluctant(bool is_reluctant) { is_reluctant_ = is_reluctant; }
   /// Demand has lapsed, so that the rates before and after cannot be compared.

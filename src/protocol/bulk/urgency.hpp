@@ -41,6 +41,12 @@ struct Urgency {
   }
 };
 
+/// Of a set that is sorted by the `urgency` of its members.
+bool have_one_priority(const auto& sorted) {
+  return sorted.empty() ||
+         sorted.begin()->urgency.negated_priority == sorted.rbegin()->urgency.negated_priority;
+}
+
 inline unsigned size_class_of(std::uint64_t bytes) { return (std::bit_width(bytes - 1) + 1) / 2; }
 
 /// Start-time fair queueing among peers. Of messages that take turns with each other, every peer

@@ -28,6 +28,11 @@ constexpr double first_guess_bytes_per_second = 1e7;
 /// A host whose threads wake late must have this long in the window, or it would dwindle.
 constexpr Duration least_window_time = 6ms;
 
+/// A chunk that took this long from a sender with many receivers came outside its receiver's turn.
+constexpr Duration longest_time_in_turn = 100ms;
+/// Each of its three chunks is over a jumbo frame, so a path that drops full packets still shows.
+constexpr std::uint64_t least_waiting_window_bytes = 30 << 10;
+
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 }  // namespace
@@ -87,7 +92,7 @@ Duration Window::wire_time(const Share& share) const {
 }
 
 Duration Window::window_time() const {
-  const bool is_late = is_crowded_ && std::max(waiting_peers_, counted_shares_) <= 1;
+  const bool is_late = is_crowded_ && std::max(demand_.waiting_peers, counted_shares_) <= 1;
   const Duration slack = is_relaxed() ? relaxed_window_slack : window_slack;
   return 3 * usual_wire_time_ / 2 + (is_late ? late_window_slack : slack);
 }
@@ -100,7 +105,7 @@ std::uint64_t Window::wire_limit_bytes(const Share& share) const {
 }
 
 std::uint64_t Window::peers(const Share& share) const {
-  return std::max(waiting_peers_, counted_shares_ + (share.counted_flights == 0 ? 1 : 0));
+  return std::max(demand_.waiting_peers, counted_shares_ + (share.counted_flights == 0 ? 1 : 0));
 }
 
 /// Whether both ends have others to serve, as in an all-to-all.
@@ -116,7 +121,7 @@ std::uint64_t Window::flows_for(std::uint64_t count, const Share& share) const {
 
 /// Where both ends have others to serve, a further flow would only take from those.
 std::uint64_t Window::flows(const Share& share) const {
-  if (share.is_relayed) return 1;
+  if (share.is_relayed || share.waiting_window_bytes > 0) return 1;
   if (is_contested(share)) return flows_for(1, share);
   // A mover beside a busy worker gets only half of a core.
   return flows_for(std::max<std::uint64_t>(flows_.count(), is_late(share) ? 2 : 1), share);
@@ -124,14 +129,18 @@ std::uint64_t Window::flows(const Share& share) const {
 
 /// On a very slow link a trial takes seconds, and so would undoing one that was misled.
 std::uint64_t Window::most_paths(const Share& share) const {
-  return std::min({peers(share), std::uint64_t{most_spread}, bytes_in(50ms) / min_bytes_});
+  return std::min(
+      {std::max(peers(share), demand_.busy_peers), Breadth::most, bytes_in(50ms) / min_bytes_});
 }
 
 std::uint64_t Window::spread(const Share& share) const {
   // Each peer that is served has a few packets on the wire, so more of them would only queue.
   const std::uint64_t most_for_rivals = 5 * bytes_in(usual_wire_time_) / min_bytes_;
   const std::uint64_t for_rivals = std::min(std::uint64_t{1} + share.rivals, most_for_rivals);
-  return std::max(std::min(paths_.count(), most_paths(share)),
+  // The last few of many slow peers could not fill the link, so they do not wait for the others.
+  const bool serves_all = demand_.has_one_priority && paths_.is_wide() && !paths_.is_trying() &&
+                          most_paths(share) <= 2 * paths_.count();
+  return std::max(serves_all ? most_paths(share) : std::min(paths_.count(), most_paths(share)),
                   std::min({for_rivals, peers(share), std::uint64_t{most_spread}}));
 }
 
@@ -151,16 +160,31 @@ std::uint64_t Window::window_bytes(const Share& share) const {
 }
 
 /// Spread over n peers, one window would make small chunks, and a window each a long queue. So each
-/// may have a window over the root of n, and its bytes are charged at as much less.
-std::uint64_t Window::scaled(std::uint64_t bytes, const Share& share) const {
-  return static_cast<std::uint64_t>(static_cast<double>(bytes) / std::sqrt(spread(share)));
+/// may have a window over the root of n. Among slow paths it also follows the peer's own rate, or
+/// the slowest would hold so much that every change took long to show.
+std::uint64_t Window::peers_window_bytes(const Share& share) const {
+  if (share.waiting_window_bytes > 0) return share.waiting_window_bytes;
+  const auto bytes = static_cast<std::uint64_t>(static_cast<double>(window_bytes(share)) /
+                                                std::sqrt(spread(share)));
+  if (!paths_.is_wide() || most_paths(share) < Breadth::fewest_if_wide || is_growing_ ||
+      is_contested(share) || share.lately.bytes() == 0)
+    return bytes;
+  const double carried =
+      share.lately.bytes_per_second() * seconds(std::max(2 * window_time(), least_window_time));
+  return std::min(bytes, std::max(static_cast<std::uint64_t>(carried), min_bytes_));
+}
+
+/// A peer that uses all of its own window has one place of the spread, however slow it is.
+std::uint64_t Window::charge_for(std::uint64_t bytes, const Share& share) const {
+  if (share.waiting_window_bytes > 0) return bytes;
+  return bytes * window_bytes(share) / (spread(share) * peers_window_bytes(share));
 }
 
 /// Each flow needs a second chunk on its way while its first arrives. A short window uses fewer
 /// flows instead, since tiny chunks would cost their sender more than the flows gain.
 std::uint64_t Window::chunk_bytes(const Share& share) const {
   if (foreign_.is_probing()) return ForeignQueue::probe_bytes;
-  const std::uint64_t bytes = scaled(window_bytes(share), share) / (is_contested(share) ? 2 : 1);
+  const std::uint64_t bytes = peers_window_bytes(share) / (is_contested(share) ? 2 : 1);
   return std::clamp<std::uint64_t>(
       std::max(bytes / (2 * share.flows + 1), std::min(bytes / 3, min_bytes_)), 1,
       longest_chunk_bytes());
@@ -177,7 +201,8 @@ void Window::note_round_trip(Share& share, Duration round_trip) {
   if (before == Duration::max()) usual_wire_time_ = wire_time(share);
   // Only on a long path are trials so slow that too few peers and flows cost more than too many.
   if (before > shortest_long_round_trip && round_trip <= shortest_long_round_trip) {
-    paths_ = flows_ = Trials(1);
+    paths_ = Breadth(1);
+    flows_ = Trials(1);
   }
 }
 
@@ -186,7 +211,8 @@ void Window::note_wait(Share& share, Duration wait, Time now) {
   // A probe's pause would spoil what growth and trials are measuring, unless the queue has.
   const bool is_measuring =
       is_growing_ || (wait < share.round_trip / 2 && (paths_.is_trying() || flows_.is_trying()));
-  if (share.rivals == 0 && waiting_peers_ > 0 && !is_measuring) foreign_.note_wait(wait, now);
+  if (share.rivals == 0 && demand_.waiting_peers > 0 && !is_measuring)
+    foreign_.note_wait(wait, now);
 }
 
 std::uint16_t Window::choose_flows(Share& share, std::uint64_t streams) const {
@@ -206,6 +232,7 @@ void Window::note_rivals(Share& share, std::uint32_t rivals, std::uint64_t chose
 void Window::note_crowding(const Share& share, bool is_crowded, Time now) {
   constexpr Duration shortest_stream = 20ms;
   if (std::exchange(last_share_, &share) != &share) alone_since_ = now;
+  note_late_movers(is_crowded);
   is_crowded_ = is_crowded && now - alone_since_ >= shortest_stream;
 }
 
@@ -219,7 +246,7 @@ Time Window::deadline() const {
 
 /// A sender does not choose the size of its chunks, and needs a second on its way however large.
 bool Window::allows(const Share& share) const {
-  return share.outstanding_bytes < scaled(window_bytes(share), share) || share.flights == 1;
+  return share.outstanding_bytes < peers_window_bytes(share) || share.flights == 1;
 }
 
 /// A peer that starts may send a whole wire limit at once, since a limit that it has been told
@@ -232,7 +259,8 @@ bool Window::has_room_for(const Share& share, bool overdraw) const {
                          counted_shares_ < 12 * wire_bytes / min_bytes_;
   // Each of the peers that it takes to fill the link is held only by its own limit.
   if (counted_shares_ - (share.counted_flights > 0 ? 1 : 0) < spread(share)) return true;
-  return charged_bytes_ + scaled(chunk_bytes(share), share) / 2 <= factor * window_bytes(share) &&
+  return charged_bytes_ + charge_for(chunk_bytes(share), share) / 2 <=
+             factor * window_bytes(share) &&
          (share.counted_flights > 0 || may_start);
 }
 
@@ -242,15 +270,16 @@ bool Window::is_used_only_by(const Share& share) const {
 
 void Window::issue(Flight& flight, Share& share, std::uint64_t bytes, Time now) {
   // Two bursts may have different peers, so their rates cannot be compared.
-  if (counted_.empty() && waiting_peers_ <= 1) paths_.abandon_trial();
+  if (counted_.empty() && demand_.waiting_peers <= 1) paths_.abandon_trial(now);
   usual_wire_time_ += (wire_time(share) - usual_wire_time_) / 8;
   flight.share = &share;
   flight.bytes = bytes;
   flight.arrived_before = arrived_bytes_;
+  flight.peers_arrived_before = share.arrived_bytes;
   flight.is_probe = foreign_.is_probing() && flights_ == 0;
   if (foreign_.is_probing() && !flight.is_probe) foreign_.note_company(now);
   flight.issued_at = now;
-  flight.charged_bytes = scaled(bytes, share);
+  flight.charged_bytes = charge_for(bytes, share);
   charged_bytes_ += flight.charged_bytes;
   const std::uint64_t wire_bytes = bytes_in(usual_wire_time_);
   flight.opening_bytes =
@@ -276,7 +305,7 @@ void Window::leave(Flight& flight) {
 
 void Window::arrive(Flight& flight, Time now) {
   if (flight.share == nullptr) return;
-  const Share& share = *flight.share;
+  Share& share = *flight.share;
   const std::uint64_t window = window_bytes(share);
   if (!flight.counted.is_linked() && !flight.has_left) excused_ += 2 * time_for(flight.bytes);
   arrived_bytes_ += flight.bytes;
@@ -286,6 +315,8 @@ void Window::arrive(Flight& flight, Time now) {
   const RateSample sample{.chunk_bytes = flight.bytes,
                           .arrived_bytes = arrived_bytes_ - flight.arrived_before,
                           .elapsed = now - flight.issued_at};
+  note_peers_rate(share, flight, sample.elapsed);
+  if (!is_senders_) note_turn(share, sample.elapsed);
   // It says little if demand was the limit, or if a shaper's burst could have carried it.
   const Duration stretched = std::max(sample.elapsed, least_window_time / 2);
   const bool is_telling = 3 * sample.arrived_bytes >= window &&
@@ -295,11 +326,40 @@ void Window::arrive(Flight& flight, Time now) {
     bytes_per_second_ =
         std::max(bytes_per_second_, static_cast<double>(sample.arrived_bytes) / seconds(stretched));
   }
-  if (!is_telling) return;
-  estimate_rate(sample);
+  if (is_telling) estimate_rate(sample);
+  if (is_contested(share) || share.is_relayed) return paths_.note_contest();
+  const Breadth::Arrival arrival{.sample = sample,
+                                 .served_peers = counted_shares_,
+                                 .available_peers = most_paths(share),
+                                 .estimated_bytes_per_second = bytes_per_second_,
+                                 .lacks_cores = has_backlog_ || are_movers_late_,
+                                 .at = now};
+  // Slow peers can keep others waiting with a small part of a window that fast ones have earned.
+  const bool held_others_up =
+      sample.elapsed == stretched && demand_.waiting_peers > counted_shares_ + 1;
+  if (is_telling || held_others_up) leap_if_short(share, arrival);
   // A rate that is still growing would bear out any change.
-  if (is_growing_ || is_contested(share) || share.is_relayed) return;
-  is_senders_ ? run_senders_trials(share, sample) : run_trials(share, sample);
+  if (!is_telling || is_growing_) return;
+  is_senders_ ? run_senders_trials(share, arrival) : run_trials(share, arrival);
+}
+
+void Window::note_peers_rate(Share& share, const Flight& flight, Duration elapsed) const {
+  share.arrived_bytes += flight.bytes;
+  const std::uint64_t bytes = share.arrived_bytes - flight.peers_arrived_before;
+  if (3 * bytes < peers_window_bytes(share)) return;  // Demand was the limit.
+  share.lately.fade();
+  share.lately.add({flight.bytes, bytes, elapsed});
+}
+
+/// A sender answers each stream several times a second, whoever's turn it is. With whole chunks
+/// for each of a hundred receivers, those answers alone would fill its link.
+void Window::note_turn(Share& share, Duration elapsed) const {
+  std::uint64_t& bytes = share.waiting_window_bytes;
+  if (share.rivals >= most_spread && elapsed >= longest_time_in_turn) {
+    bytes = least_waiting_window_bytes;
+  } else {
+    bytes = 2 * bytes < min_bytes_ ? 2 * bytes : 0;
+  }
 }
 
 void Window::note_probe(const Flight& flight, Time now) {
@@ -308,40 +368,65 @@ void Window::note_probe(const Flight& flight, Time now) {
   const Duration wait = now - flight.issued_at - share.round_trip - time_for(flight.bytes);
   foreign_.note_probe(wait, now);
   if (foreign_.delay() > 2 * before) is_growing_ = true;
-  paths_.abandon_trial();
+  paths_.abandon_trial(now);
   flows_.abandon_trial();
+}
+
+/// Not where the window itself may be too short, as for a long path or another program's queue.
+void Window::leap_if_short(const Share& share, const Breadth::Arrival& arrival) {
+  if ((is_growing_ && arrival.sample.elapsed < 4 * share.round_trip) || foreign_.is_probing() ||
+      foreign_.delay() > Duration::zero() || flows_.is_trying_fewer())
+    return;
+  if (!paths_.falls_short(arrival) || may_lack_flows(share, arrival)) return;
+  flows_.abandon_trial();
+  paths_.leap(arrival);
+}
+
+/// With enough flows, a sender's most urgent receiver has the link to itself, so those are tried
+/// first. One receiver's rate shows their effect sooner than the link's, on which peers take turns.
+bool Window::may_lack_flows(const Share& share, const Breadth::Arrival& arrival) {
+  if (!is_senders_ || demand_.has_one_priority || paths_.is_wide() ||
+      (flows_.count() == 1 && flows_.is_resting()) || flows_.count() == most_spread)
+    return false;
+  if (flows_doubled_at_ == never) {
+    flows_doubled_at_ = arrival.at;
+    peers_rate_before_ = share.lately.bytes_per_second();
+    if (!flows_.is_trying()) flows_.try_more(arrival.sample.bytes_per_second());
+  }
+  return arrival.at - 3 * arrival.sample.elapsed < flows_doubled_at_ ||
+         share.lately.bytes_per_second() > 1.3 * peers_rate_before_;
 }
 
 /// One at a time, or each would take the credit for the other. While peers wait, serving those is
 /// as good as more flows, and needs no dial.
-void Window::run_trials(const Share& share, const RateSample& sample) {
-  const std::uint64_t in_flight = std::max(window_bytes(share), sample.arrived_bytes);
+void Window::run_trials(const Share& share, const Breadth::Arrival& arrival) {
+  const std::uint64_t in_flight = std::max(window_bytes(share), arrival.sample.arrived_bytes);
   const bool has_its_flows = share.flows == flows_for(flows_.count(), share);
   // Once a lone peer has a flow for each mover, fewer cost much rate, and more delay records.
   if (!flows_.is_trying()) flows_.set_reluctant(flows_.count() > 1 && peers(share) == 1);
   if (flows_.is_trying() && has_its_flows) {
-    paths_.abandon_trial();
+    paths_.abandon_trial(arrival.at);
   } else {
-    paths_.note_sample(sample, in_flight, most_paths(share));
+    paths_.run_trials(arrival, in_flight);
   }
   if (paths_.is_trying()) {
     flows_.abandon_trial();
   } else if (has_its_flows &&
              (flows_.is_trying() || flows_.count() > 1 || most_paths(share) <= paths_.count())) {
-    flows_.note_sample(sample, in_flight, most_spread);
+    flows_.note_sample(arrival.sample, in_flight, most_spread);
   }
 }
 
 /// Flows come first, since with enough of them the most urgent receiver has the link to itself.
-void Window::run_senders_trials(const Share& share, const RateSample& sample) {
-  const std::uint64_t in_flight = std::max(window_bytes(share), sample.arrived_bytes);
+void Window::run_senders_trials(const Share& share, const Breadth::Arrival& arrival) {
+  const std::uint64_t in_flight = std::max(window_bytes(share), arrival.sample.arrived_bytes);
   if (paths_.is_trying() || peers(share) == 1) {
     flows_.abandon_trial();
   } else {
-    flows_.note_sample(sample, in_flight, most_spread);
+    flows_.note_sample(arrival.sample, in_flight, most_spread);
   }
-  if (flows_.is_trying()) return paths_.abandon_trial();
-  paths_.note_sample(sample, in_flight, most_paths(share));
+  if (flows_.is_trying()) return paths_.abandon_trial(arrival.at);
+  paths_.run_trials(arrival, in_flight);
 }
 
 /// The estimate rises quickly and falls slowly, since most shortfalls are not the link's.

@@ -5,6 +5,7 @@
 
 #include "protocol/base/config.hpp"
 #include "protocol/base/list.hpp"
+#include "protocol/bulk/breadth.hpp"
 #include "protocol/bulk/foreign_queue.hpp"
 #include "protocol/bulk/rate_meter.hpp"
 #include "protocol/bulk/trials.hpp"
@@ -20,11 +21,12 @@ namespace landfall::protocol {
 /// can queue. It is a little over a round trip long, and TCP enforces it without waking anybody.
 ///
 /// Peers are served by urgency until they are expected to fill the link. One does, if its path is
-/// as fast as the link and it has nobody else to serve. Otherwise the window is *spread* over more.
+/// as fast as the link and it has nobody else to serve. Otherwise the window is *spread* over more,
+/// as many as `Breadth` finds.
 /// A node has one Window for what it pulls and one for what it supplies.
 class Window {
  public:
-  /// Of peers that are served at once, and of flows to one.
+  /// Of flows to one peer, and of peers that are served at once because they have others to serve.
   static constexpr std::uint32_t most_spread = 16;
   /// A longer path needs more in its send buffer than the system lets a program ask for.
   static constexpr Duration longest_short_round_trip = 100us;
@@ -38,6 +40,10 @@ class Window {
     bool is_relayed = false;  ///< The relay has promised sockets for one flow and a spare.
     std::uint64_t links = 1;  ///< That lead to the peer, each of which needs flows of its own.
     std::uint64_t outstanding_bytes = 0;
+    std::uint64_t arrived_bytes = 0;
+    RateMeter lately;  ///< Of this peer alone.
+    /// Unless it is 0, all that is asked of a sender while it serves many others first.
+    std::uint64_t waiting_window_bytes = 0;
     std::uint32_t flights = 0;
     std::uint32_t counted_flights = 0;
   };
@@ -47,13 +53,20 @@ class Window {
     Share* share = nullptr;
     std::uint64_t bytes = 0;
     std::uint64_t charged_bytes = 0;
-    std::uint64_t opening_bytes = 0;   ///< Those that may leave at once, its peer being idle.
-    std::uint64_t arrived_before = 0;  ///< Bytes of all flights, at its issue.
-    bool is_probe = false;             ///< Of the ForeignQueue.
-    bool has_left = false;             ///< It is in its receiver's socket.
+    std::uint64_t opening_bytes = 0;         ///< Those that may leave at once, its peer being idle.
+    std::uint64_t arrived_before = 0;        ///< Bytes of all flights, at its issue.
+    std::uint64_t peers_arrived_before = 0;  ///< The same of its own peer's.
+    bool is_probe = false;                   ///< Of the ForeignQueue.
+    bool has_left = false;                   ///< It is in its receiver's socket.
     Time issued_at{};
     Time overdue_at{};  ///< Less the time excused before its issue.
     ListHook counted;
+  };
+
+  struct Demand {
+    std::uint64_t waiting_peers = 0;  ///< That want more of the window now.
+    std::uint64_t busy_peers = 0;     ///< With any transfer under way.
+    bool has_one_priority = false;
   };
 
   explicit Window(std::uint64_t min_bytes, unsigned movers = 1)
@@ -98,10 +111,11 @@ class Window {
   void note_rivals(Share& share, std::uint32_t rivals, std::uint64_t chosen_flows);
   /// Whether the movers at either end of the last chunk have been waiting for cores.
   void note_crowding(const Share& share, bool is_crowded, Time now);
+  /// The same, for a sender.
+  void note_late_movers(bool are_late) { are_movers_late_ = are_late; }
   /// Whether this node's workers have tasks waiting.
   void note_backlog(bool has_backlog) { has_backlog_ = has_backlog; }
-  /// How many peers want more of the window now.
-  void note_waiting(std::uint64_t peers) { waiting_peers_ = peers; }
+  void note_demand(const Demand& demand) { demand_ = demand; }
   void issue(Flight& flight, Share& share, std::uint64_t bytes, Time now);
   /// TCP has delivered it, so it needs the link no more, however long it waits to be read.
   void leave(Flight& flight);
@@ -121,11 +135,16 @@ class Window {
   [[nodiscard]] std::uint64_t most_paths(const Share& share) const;
   [[nodiscard]] bool is_contested(const Share& share) const;
   [[nodiscard]] std::uint64_t window_bytes(const Share& share) const;
-  [[nodiscard]] std::uint64_t scaled(std::uint64_t bytes, const Share& share) const;
+  [[nodiscard]] std::uint64_t peers_window_bytes(const Share& share) const;
+  [[nodiscard]] std::uint64_t charge_for(std::uint64_t bytes, const Share& share) const;
+  void note_peers_rate(Share& share, const Flight& flight, Duration elapsed) const;
+  void note_turn(Share& share, Duration elapsed) const;
   void note_probe(const Flight& flight, Time now);
   void estimate_rate(const RateSample& sample);
-  void run_trials(const Share& share, const RateSample& sample);
-  void run_senders_trials(const Share& share, const RateSample& sample);
+  void leap_if_short(const Share& share, const Breadth::Arrival& arrival);
+  bool may_lack_flows(const Share& share, const Breadth::Arrival& arrival);
+  void run_trials(const Share& share, const Breadth::Arrival& arrival);
+  void run_senders_trials(const Share& share, const Breadth::Arrival& arrival);
   void uncount(Flight& flight);
 
   std::uint64_t min_bytes_;
@@ -136,10 +155,13 @@ class Window {
   RateMeter meter_;
   bool is_growing_ = true;  ///< The window has been the limit, and not the link.
   bool has_settled_ = false;
-  Trials paths_{most_spread / 2};  ///< How many it takes to fill the link.
+  Breadth paths_{most_spread / 2};
   Trials flows_{4};
+  Time flows_doubled_at_ = never;  ///< For a shortfall.
+  double peers_rate_before_ = 0;
   ForeignQueue foreign_;
   bool is_crowded_ = false;
+  bool are_movers_late_ = false;
   bool has_backlog_ = false;
   const Share* last_share_ = nullptr;  ///< Only to compare.
   Time alone_since_{};
@@ -147,7 +169,7 @@ class Window {
   Duration usual_wire_time_{};
   double headroom_ = 1;  ///< The part in use of the most that a path may get for jitter.
 
-  std::uint64_t waiting_peers_ = 0;
+  Demand demand_;
   std::uint64_t flights_ = 0;  ///< Counted or not.
   std::uint64_t arrived_bytes_ = 0;
   std::uint64_t arrived_at_collapse_ = 0;
