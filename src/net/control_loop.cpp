@@ -369,7 +369,9 @@ void ControlLoop::gather(protocol::Duration last_sleep, std::size_t sockets) {
   const auto sleep = [this, pause] { mailbox_.pause(pause); };
   shared_turns_ != nullptr ? shared_turns_->while_pausing(sleep) : sleep();
   engine_.links().expect_a_group();
-  moderator_.note_backlog_after_pause(queue_.backlog(), os::ElapsedClock::now());
+  const protocol::Time end = os::ElapsedClock::now();
+  engine_.links().note_pause(pause, end);
+  moderator_.note_backlog_after_pause(queue_.backlog(), end);
 }
 
 /// They would be as soon as they had work, if the workers have tasks waiting and fill the cores.

@@ -47,6 +47,7 @@ struct Link : Connection {
   bool has_confirmed = false;     ///< Some message, which may be ahead of its acknowledgement.
   bool has_announced = false;     ///< Some message, since a trouble in which one was lost.
   bool declines_overflow = true;  ///< The peer does, because of its own `share` or its tiles.
+  bool peer_has_backlog = false;  ///< As it last said, if the path is long.
   bool write_failed = false;
   bool awaits_node = false;  ///< A shard has read something that only the node can deal with.
   bool retiring = false;
@@ -76,7 +77,7 @@ struct Link : Connection {
   Time marked_at = never;
 
   std::size_t held_confirms = 0;
-  Time held_until = never;  ///< While confirmations wait for a ride.
+  Time held_until = never;  ///< While output waits for more to join it.
   TailProbe tail_probe;
   Pacer pacer;
   OverflowTrial overflow_trial;

@@ -53,6 +53,7 @@ inline constexpr std::size_t max_reason_bytes = 256;
 inline constexpr std::uint32_t may_push_heads = 1;
 inline constexpr std::uint32_t one_of_many = 2;  ///< It has little of the writer's traffic.
 inline constexpr std::uint32_t moves_tiles = 4;  ///< The writer does, to or from any peer.
+inline constexpr std::uint32_t has_backlog = 8;  ///< The writer's workers have many tasks waiting.
 
 /// The one header that every frame has.
 struct Frame {

@@ -18,9 +18,6 @@ constexpr int flushes_in_a_turn = 48;
 /// The peer keeps control frames until they are acknowledged.
 constexpr std::uint64_t max_unreported_frames = FrameWindow::acknowledge_every;
 
-/// This many are worth a packet of their own.
-constexpr std::size_t max_held_confirms = 24;
-
 bool has_output(const Peer& peer) {
   return !peer.stream.unsent.empty() || (peer.out.has_output() && !peer.leave_sent);
 }
@@ -287,7 +284,8 @@ void Links::flush(Peer& peer) {
   const bool was_blocked = link.held_until == never && link.holds_output();
   int error = link.held_until == never ? link.write() : 0;
   if (error == 0 && (!link.holds_output() || link.held_until != never)) {
-    bool hold = may_hold_confirms(peer);
+    const bool could_hold = could_hold_output(peer);
+    const std::uint64_t after_confirms = peer.stream.sent + peer.stream.unsent.size();
     if (!std::exchange(link.sync_sent, true)) {
       const bool is_troubled = peer.stall.started_at() != never;
       report_hold_up(peer, is_troubled ? peer.stall.started_at() : peer.stall.owed_since(),
@@ -303,13 +301,13 @@ void Links::flush(Peer& peer) {
       link.pacer.note_ping(peer.stream.sent, link.socket().round_trip(),
                            link.socket().queueing_delay(), context_.wall_time());
       link.ping_owed = true;
-      hold = false;
     }
+    const bool hold = could_hold && may_hold(peer, after_confirms, writer.bytes().size());
     write_link_frames(peer, writer);
     context_.shards.note_load(peer.rank(), peer.stream.sent - sent_before, writer.bytes().size());
     link.share.add(writer.bytes().size(), turn_->all_bytes);
     if (hold) {
-      link.hold(link.seal(writer.bytes()));
+      hold_output(link, writer.bytes());
     } else {
       link.held_until = never;
       peer.link->holding_confirms.unlink();
@@ -325,23 +323,6 @@ void Links::flush(Peer& peer) {
   link.write_failed = error != 0 && error != EPIPE && error != ECONNRESET;
   if (error != 0) return link.await_writable(false);
   after_write(peer);
-}
-
-bool Links::may_hold_confirms(Peer& peer) {
-  Link& link = *peer.link;
-  const auto& frames = peer.stream.unsent;
-  const bool is_holding = link.held_until != never;
-  link.held_confirms = (is_holding ? link.held_confirms : 0) + frames.size();
-  const bool may_hold =
-      link.held_confirms > 0 && link.held_confirms <= max_held_confirms && !peer.out.has_output() &&
-      link.synced && !link.retiring && !link.ack_owed && !link.ping_owed && !peer.abandoned_link &&
-      is_undisturbed(peer) &&
-      std::ranges::all_of(frames, [](const wire::Frame& frame) { return frame.patient != 0; });
-  if (may_hold && !is_holding) {
-    link.held_until = context_.wall_time() + Patience::longest_wait;
-    turn_->holding_confirms.push_back(*peer.link);
-  }
-  return may_hold;
 }
 
 void Links::write_stream(Peer& peer, wire::FrameWriter& writer) {
@@ -393,6 +374,7 @@ wire::Frame Links::link_frame(Peer& peer, FrameType type) const {
           .priority = std::exchange(peer.link->held_up_ms, 0),
           .extra = (peer.in.invitation.may_push ? wire::may_push_heads : 0U) |
                    (peer.link->share.is_small() ? wire::one_of_many : 0U) |
+                   (context_.wall_time() < turn_->backlog_until ? wire::has_backlog : 0U) |
                    (messaging_.has_tiles() ? wire::moves_tiles : 0U)};
 }
 
@@ -416,7 +398,7 @@ void Links::after_write(Peer& peer) {
     mark_retiring(link);
     mark_dirty(peer);
   } else if (!context_.shards.is_split() && is_undisturbed(peer) && peer.out.allows_express() &&
-             peer.lane.is_closed()) {
+             !link.peer_has_backlog && peer.lane.is_closed()) {
     peer.lane.lend(link, peer.out.express_credit(), messaging_.outbox().room_for(peer),
                    messaging_.outbox().pusher().longest_head(peer));
   }

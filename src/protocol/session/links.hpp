@@ -39,6 +39,9 @@ class Links {
   /// turn for the rest would write to each peer again.
   void expect_a_group() { turn_->expects_a_group = true; }
   [[nodiscard]] bool expects_a_group() const { return turn_->expects_a_group; }
+  /// The workers had tasks for so long a pause. If that is long, peers need not hurry their
+  /// records.
+  void note_pause(Duration pause, Time end);
   void begin_turn() {
     turn_->is_group = std::exchange(turn_->expects_a_group, false);
     turn_->bytes_read = 0;
@@ -112,6 +115,7 @@ class Links {
     List<Link, &Link::holding_confirms> holding_confirms;
     std::size_t bytes_read = 0;
     std::uint64_t all_bytes = 0;  ///< Read or written, in all turns.
+    Time backlog_until{};
     bool expects_a_group = false;
     bool is_group = false;
     bool more_to_read = false;
@@ -178,7 +182,12 @@ class Links {
   void write_link_frames(Peer& peer, wire::FrameWriter& writer);
   /// Reports what has been received, and how much the peer may send ungranted.
   wire::Frame link_frame(Peer& peer, wire::FrameType type) const;
-  bool may_hold_confirms(Peer& peer);
+  /// Asked before the stream is written: whether all that it has queued could wait.
+  bool could_hold_output(Peer& peer);
+  /// Asked afterwards. Any messages have the numbers from `first_message` on.
+  [[nodiscard]] bool may_hold(const Peer& peer, std::uint64_t first_message,
+                              std::size_t bytes) const;
+  void hold_output(Link& link, std::span<std::byte> frames);
   void after_write(Peer& peer);
 
   const NodeContext& context_;

@@ -272,6 +272,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   peer.out.push.is_invited = (frame.extra & wire::may_push_heads) != 0;
   link.declines_overflow = (frame.extra & (wire::one_of_many | wire::moves_tiles)) != 0;
   if ((frame.extra & wire::moves_tiles) != 0) peer.out.overflows = false;
+  link.peer_has_backlog = (frame.extra & wire::has_backlog) != 0 && !link.is_short;
   peer.out.bundling = std::min(static_cast<Bundling>(frame.patient),
                                link.is_short ? Bundling::wanted : Bundling::for_overflow);
   if (frame.size > stream.acknowledged) {
