@@ -73,7 +73,33 @@ it, with 11 warnings and 4.6 s, but a trouble reached 6.1 s of its 7.5.
 
 The cause is that records obey no limit for the node as a whole. A window never falls below 64 records, which for 63 peers is 16 MB on a path
 that holds 1 MB. `ss` showed 2 to 5 MB in the control sockets, and 4 to 5 MB in those of chunks, since a grant passes the window after 0.3 s on
-each of hundreds of streams. A budget of unacknowledged bytes for all of a node's connections is the next thing to try.
+each of hundreds of streams. The next section has the trials of narrower windows.
 
 With a queue of 64 MB in the hub's host, the longest wait was 2.4 s and the mean 0.36. Queues that count packets, as `fq_codel` does, and
-separate machines were not tried. Among eight peers or fewer, an overflow can still begin with no rate to beat.
+separate machines were not tried.
+
+## Narrower windows would do it, but no safe rule was found
+
+These runs took 20 s on two crowded cores. The first three rows have the smaller answers on the chunks' side, and the others do not.
+[One patch](patches/hub-window-switches.patch) has the switches.
+
+| Records in a window | Longest wait, s | Mean | Packets that the hub's own queue refused |
+|---|---|---|---|
+| As shipped | 2.6, 2.6, 3.5 | 0.23 | 27,000 to 39,000 |
+| At most 8 | 1.9, 3.7, 2.6 | 0.26 | 11,000 to 32,000 |
+| **At most 2** | 2.2, 1.0, 0.7 | 0.36 | 140 to 1,500 |
+| At most 2, with no tiles at all | 1.7, 1.8 | 0.22 | 0 |
+| Down to 2 while TCP's round trip is late | 2.5 | 0.38 | 11,000 |
+| The same, with no tiles | 4.4, 1.1 | 0.22, 0.28 | 370, 1,200 |
+| The same, with linear timeouts for thin streams: tiles, no tiles | 5.1, 7.5 | 0.33, 0.24 | 21,000, 30,000 |
+| As shipped, with a least TCP timeout of 20 ms | 2.0, 3.2 | 0.24 | 50,000 |
+
+So a budget of 0.5 MB meets the target, and one of 2 MB gains nothing. Even then the switch's port drops about 1% of the packets, since one
+packet from each rank is more than it holds.
+
+**None of this shipped.** Two records for each round trip would cripple any faster hub, so the budget must follow the link's rate. Lateness
+does not show that rate. [Between virtual machines](windows-on-paths-with-jitter.md), a hub's round trips took 11 ms at the median and 17 at
+the 90th percentile, as long as this hub's full queue, and there the widest window was the fastest. Steering by lateness was unsteady here too.
+
+What is left to try is a budget from the node's *peak* rate, tiles included, divided among its busy connections and told to each peer. It
+needs a safe start, and runs on separate machines.

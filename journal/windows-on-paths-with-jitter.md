@@ -35,6 +35,9 @@ that it shares with other senders of records. Each is too small a part of that q
 full. Measuring at the narrowest window fails for the same reason. So the bound stays, and the choice is for run time: a record that must
 not wait has an urgent channel. On a short path the bound is next to nothing, and the window is as before.
 
+With `--delay-us 25` and the same stalls, all the changes took `fat` from 113, 102 and 84 to 180, 156 and 188. Narrowing only at the fourth late
+answer in a row gained nothing more: 171, 169, 180.
+
 ## Records behind tiles
 
 In the seismic graph, priorities fall with time. Once one record had overflowed, each later one was pulled so as not to pass it, as long as
@@ -46,7 +49,10 @@ the pair had any transfer with the movers. Tiles counted, and so did those very 
 | No overflow while this pair has a tile | Draws level, but another sender's tile holds records up just as well |
 | **No overflow while either end moves any tile, and a record follows only bundles** | Kept. The slowest record on machines took 38, 31, 34 and 30 ms, from 30, 417, 464 and 265. UCX: 93, 25, 32, 16 |
 
-On the host the slowest record took 9 to 11 ms at 3 Gbit/s, and 14 to 47 ms with jitter. Records that have overflowed before a more urgent
+On the host the slowest record took 9 to 11 ms at 3 Gbit/s. With jitter it took 14 to 47 ms, and in another series 327 to 598 under the old rules.
+
+**It has a cost.** Ranks of one core that are saturated with records and tiles used to overflow, which left their connections empty. A record of
+high priority there, with no urgent channel, now has a p99 of 13, 25 and 12 ms, against 6, 26 and 6. Records that have overflowed before a more urgent
 tile comes still wait for it, and get one grant in 16.
 
 A long path also passed for a full connection, up to 45 times in 1.5 s of `fat`. Each overflow ran out of sends before its verdict, and so

@@ -110,6 +110,7 @@ TEST(Bursts, ThatOverflowLeaveLaterRecordsToPassALaterTile) {
     ASSERT_TRUE(out.overflows);
     send_urgent_tiles(script, from, 0);
     script.run_for(50ms);
+    EXPECT_FALSE(out.overflows) << from;
     send_to_rank_0(script, 5000, 4096, -1);
     script.run_for(30ms);
     EXPECT_THAT(record, Succeeded()) << from;
