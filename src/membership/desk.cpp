@@ -27,6 +27,13 @@ bool is_arrival(const Entry& entry) {
   return entry.members.size() == 1 && (is_due || entry.kind == Entry::Kind::replace);
 }
 
+bool is_about_others(const Entry& entry, Rank rank) {
+  using Kind = Entry::Kind;
+  const bool is_about_its_members = entry.kind == Kind::replace || entry.kind == Kind::retire ||
+                                    entry.kind == Kind::finish || entry.kind == Kind::plan;
+  return is_about_its_members && std::ranges::count(entry.members, rank, &wire::Member::rank) == 0;
+}
+
 }  // namespace
 
 Desk::Desk(std::shared_ptr<Storage> storage, std::uint64_t identity, DeskSettings settings)
@@ -206,11 +213,11 @@ bool Desk::may_pass(const request::Offer& offer, const Entry& entry) const {
   const wire::Member& own = entry.members[0];
   const Job* const job = log_.find(own.run);
   if (job == nullptr || own.rank >= job->size()) return false;
-  // One that ends a holder has counted a majority, which other arrivals may change.
-  const bool ends_a_holder = entry.kind == Entry::Kind::replace && job->is_held(own.rank);
+  // One that ends a holder has counted a majority. And each has seen that some holder is left.
+  const bool has_counted =
+      (entry.kind == Entry::Kind::replace && job->is_held(own.rank)) || job->holders().empty();
   const auto has_no_bearing = [&](const Entry& other) {
-    return is_ordinary_commit(other) ||
-           (!ends_a_holder && is_arrival(other) && other.members[0].rank != own.rank);
+    return is_ordinary_commit(other) || (!has_counted && is_about_others(other, own.rank));
   };
   for (std::uint64_t index = offer.index; index < log_.length();) {
     const std::vector<Entry> later = log_.storage().read(index);

@@ -438,6 +438,7 @@ TEST_F(Keepers, LetAHostsProcessesInWithoutARace) {
   ASSERT_TRUE(offer(first, Plan::entry_for(host, Plan::Step::expected)));
   EXPECT_EQ(count_taken(are_up), 16U);
   ASSERT_TRUE(offer(first, {Kind::retire, host}));
+  come_in.front() = {Kind::finish, {wire::vacancy_after(process(0))}};  // It has found no spare.
   EXPECT_EQ(count_taken(come_in), 16U);
 
   // Rivals for one rank, two that each end a holder, and one that has missed the plan's end.
@@ -449,6 +450,8 @@ TEST_F(Keepers, LetAHostsProcessesInWithoutARace) {
   EXPECT_EQ(count_taken({Plan::entry_for({process(23), process(24)}, Plan::Step::withdrawn),
                          Plan::entry_for({process(24)}, Plan::Step::due)}),
             1U);
+  const Roster rest = first.log().jobs().back().holders();
+  EXPECT_EQ(count_taken({{Kind::finish, rest}, {Kind::replace, {process(0, 1)}}}), 1U);
 }
 
 TEST_F(Keepers, LetARankFindItsCommitManyViewsLater) {

@@ -118,17 +118,17 @@ void Attempt::agree_on_graph(const Part& part) {
 }
 
 void Attempt::start(const Part& part, Resumption resumption) {
+  part_ = &part;
+  runner_.emplace(part, options_.window, messenger_, scheduler_, *failure_, std::move(resumption));
+  if (!options_.trace_path.empty() || !options_.breakdown_path.empty()) runner_->record_spans();
+  ready_at_ = Clock::now();
+  // This is also a barrier, so clocks are compared while no rank is busy warming its memory.
   const auto add = [](std::uint64_t& sum, std::uint64_t more) { sum += more; };
   if (team_.broadcast(team_.reduce(relay_balance(part), add)) != 0) {
     throw std::invalid_argument(
         "the parts were prepared for different numbers of cores: prepare all again, with "
         "the same --cores");
   }
-  part_ = &part;
-  runner_.emplace(part, options_.window, messenger_, scheduler_, *failure_, std::move(resumption));
-  if (!options_.trace_path.empty() || !options_.breakdown_path.empty()) runner_->record_spans();
-  ready_at_ = Clock::now();
-  team_.barrier();  // Clocks are compared while no rank is busy warming its memory.
   clock_ = team_.synchronize_clocks();
   runner_->post_receives(clock_);
 
