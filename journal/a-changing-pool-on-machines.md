@@ -138,3 +138,43 @@ the spare with one rank got 2,600. Probably the replay gives a new rank a little
 It should take whole shares from a few. That is in the known issues.
 
 With the stall of 11 s, the week's model gives 89.2% on 4,096 owned machines, and 28% on spot ones.
+
+## The phases on 4,096 ranks
+
+**The question:** where do the stalls go, now that [a host's processes enter together](changes-of-a-large-job.md#the-phases-of-a-change)? One host cannot say, since its ranks' idle cost fills
+its cores. This is one run of c557d221 with [a trace](patches/phases-of-a-change.patch), on 128 machines of 4 cores with 32 busy ranks each. The first keeper's machine and the added one had one rank.
+It gave the digest `ade11f274c1b061b` and the status 0, on 4,075 ranks.
+
+The times are seconds, for the median of about 105 traced ranks. No traced rank began to work over 0.4 s after the median.
+
+| Phase | One rank is added | A host of 32 is drained, with 10 spare slots | The keeper's machine is cut off |
+|---|---|---|---|
+| From the cut until ranks lose it. The takeover took 4.2 | | | 7.7 |
+| Until the old processes are retired | | 1.0 | 2.5 |
+| Until 22 ranks without a spare are given up, in an entry each | | 2.7 | |
+| Until the new processes are in the log | 0.9 | 1.0 | 0.8 |
+| Their roll call and first heartbeats, until all are ready | 1.8 | 3.0 | 2.0 |
+| Until the median rank has the view | 0.4 | 0.4 | 1.0 |
+| Until the last has it, and has freed its last turn | 1.2 | 1.9 | 1.4 |
+| `restore`: 10 or 11 allreduces | 2.3 | 3.9 | 2.5 |
+| The runner, the clocks and the first receives | 1.4 | 2.5 | 1.0 |
+| **The job stood still** | **8.1** | **16.4** | **18.9** |
+| Before | 12 | 33 | 20.5 |
+
+The drained machine could be switched off 13 s after its SIGTERM, and 26 before. The added rank stayed idle.
+
+- **No one phase is the cause any more.** A change is about 25 steps that each wait for the slowest of 4,096 ranks. An allreduce took 0.1 to 0.45 s, and once 0.9, whether it had 8 bytes or 80 KiB.
+  So the wrong guess was the size of the tables. A rank used only 90 to 200 ms of CPU time in a whole stall, which is 0.7 to 1.6 s at 8 ranks on a core. The rest is waiting for other ranks, and was not split further.
+- **The keeper was not the limit.** It answered up to 21,000 reports a second, on half a core.
+- Two things were changed afterwards, and have not run on machines. New processes pass the entries that give up other ranks, behind which they had waited. And the replay has one barrier less.
+- Freeing the last turn took rank 0 up to 0.7 s. [Doing that while it waits for the view](patches/free-the-turn-while-waiting.patch) killed a rank in 2 of 10 crowded runs of a test, and was dropped.
+  Only the next view proves that no receive of the last one is left, so the runner would first have to count its operations through a failure.
+- **Under 4 s would take fewer steps.** `restore` could merge its agreements into 4 or 5 allreduces, and the supervisor could give up a host's ranks in one entry. By the table, that leaves about 6 s for an addition on these machines.
+
+### The start took 110 s
+
+All traced ranks had joined after 16 s. Then a few ranks were lost, and one machine's tunnel stalled. The keeper retired that machine's ranks a few at a time over a minute, some of their successors too, and
+1,800 links got detours. The first view began after 98 s. A drain that came just then got no save within its 25 s, since the first one came due after 21.
+
+**The likely cause is readmission, which takes a call for each pair.** A rank that is lost and then answers again is called by every other, and calls them. One rank peaked at 4,314 sockets, and 2,517 ranks had a connection to one that was then retired.
+For a machine with 32 such ranks that is 131,000 handshakes, of which a tunnel passes 2,800 a second, so it stays unreachable. [One host shows the same](changes-of-a-large-job.md#readmission-still-grows-with-the-job).

@@ -86,3 +86,52 @@ These are its results on 4,096 hosts, with the 17 s above, and with one input ch
 
 Such a spot job has a notice every four minutes, and stands still for over two of them. A write to the folder takes 22 minutes, and so hardly ever ends. Then a wave that misses its notice loses both
 copies of some part, and with them many hours. So the next steps there are the successor's transport, and a write that outlasts a change.
+
+## The phases of a change
+
+[A trace](patches/phases-of-a-change.patch) dates each phase, and counts the keeper's requests. The job was a replay under agents, with 32 ranks in each network namespace, on 3 cores of a busy host.
+Its graph was one chain, so that only one rank computes. Idle ranks alone fill 3 cores at about 600, so **the counts matter and the seconds do not.** Each cell has one run before and one after.
+
+| | Offers to the log | Reports for each rank, until the view | A rank's CPU time in the stall, ms | The stall, s |
+|---|---|---|---|---|
+| 256 ranks: a host is drained | 610, 64 | 81, 23 | 56, 28 | 6.4, 3.4 |
+| A rank is added | 2, 2 | 18, 17 | 27, 22 | 2.9, 2.4 |
+| The keeper's host is lost. Work resumes after 15.4 and 13.9 s | 340, 32 | 57, 29 | 67, 48 | 8.1, 6.5 |
+| 512 ranks: a host is drained | 773, 64 | 92, 28 | | |
+| A rank is added | 2, 2 | 17, 16 | | |
+| The keeper's host is lost | 234, 32 | 58, 28 | | |
+
+The stalls of 512 ranks were 10 to 23 s before, and 17 to 26 after, when a profiler ran beside them on the full cores. 1,024 were not run.
+
+The trace showed at once that [a host's 32 processes won the log in turn](bugs/a-hosts-processes-enter-one-at-a-time.md), each behind two reports from every rank. A profile of the rest is flat:
+wake-ups on cold caches, and 3 us for each receive that the view's end fails. Tables for 4,096 parts on 128 ranks made an allreduce no more than three times as slow.
+
+It also showed that a keeper which stood still for 3 s took every rank for silent, and then held a retirement back for 7.3 s. `LastCopies` now leaves out the keeper's pauses, and allows for the time
+that a crowd needs to reach a new keeper. `LateRanks.GetNoMoreTimeForAPauseOfTheKeeper` tests the first.
+
+Two ideas were left, since the keeper was not the limit [on machines](a-changing-pool-on-machines.md#the-phases-on-4096-ranks): serving new processes ahead of reports, and spacing the news.
+
+### Readmission still grows with the job
+
+A rank that is lost and comes back before it is retired needs a new session with every other, and each takes a call. These are single runs, after the changes above.
+
+| | 64 ranks, 8 on a host | 256 ranks, 32 on a host |
+|---|---|---|
+| One host is stopped for about 8 s: the calls that it accepts | 1,989 | 67,603 |
+| Seconds from its loss until work resumes | 1.7 | 18 |
+| The network is down for 12 s: calls in all | 8,200 | About 1,000 a second and host, without end |
+| Seconds from its return until work resumes | 2.0 | No view began within 2 minutes |
+
+Calls that time out are made again, so a starved host takes nine for each pair. With one rank and a core on each machine this is linear, and should take seconds, but that was not run.
+The fix is the one that new processes have: the view itself begins the sessions, with a number that the log gives, and nobody calls. It was not tried, because the keeper now learns of
+dead pairs from those very calls, and its rules for blame would all change.
+
+### 16,384 hosts
+
+`keeper-scale` retired a silent host after 10.0 s, a silent quarter after 10.05 and an audible one after 10.5, once each on a busy host. The timeout and the keeper's patience are 9.2 s of that. One round of
+reports takes the keeper's one thread about 0.3 s, and a retirement needs two, or more in a dispute. So under 10 s would take a shorter patience, or more threads.
+
+### The start of 2,048 ranks
+
+It took 4.3 s, and 3.7 in release 0.5. No single cause was found. With 192 ranks on 3 cores the two builds are level, at 3.3 to 3.8 CPU-seconds, and with 1,024 the newer took 2% and 11% longer on a busy host.
+A rank has 12% more page faults, mostly as the control thread's heap grows a page at a time. Half of the rest is `lf-health`, whose cost follows the time that the start takes. Nothing was changed.
