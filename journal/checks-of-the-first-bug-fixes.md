@@ -62,3 +62,14 @@ Each has a row in the known issues, and its script is expected to fail.
 - Without `awk`, the guardian would empty a running job's folder.
 - `make_urgent` in every view fills the lane's filter for good. `lf-store` was seen to inherit `SCHED_IDLE` from a lowered worker.
 - A StarPU interface's `get_size` is called while an earlier task may write the handle, and a parked send is packed again after its datatype may have gone.
+
+## What became of those on checkpoints and output
+
+| Find or lead | Outcome |
+|---|---|
+| Seed 4 of `campaign/random_blows.under_agents` | [Mended](bugs/long-cut-loses-the-last-copies.md). Work resumes after 11.3 s |
+| A fault between a notice and the change | [Shown and mended](bugs/restore-drops-the-stayers-copies.md) |
+| The git repository, and `awk` | [Mended](bugs/guardian-removes-a-results-empty-folders.md) |
+| `keeper/slow_job_folder_skips_all_saves` | Open. [Mending on another thread](patches/mend-beside-the-keeper.patch) cut the skipped saves from 3 of 3 to 1 of 3, in one run each. By a count from the code, a commit alone takes about two dozen requests, which fill its 6 s. The keeper would have to write its log behind. Each skipped save is reported |
+| `finish` without the leader's mount, `/etc/fstab`, and the number 0 | Not tried. By reading, each refuses or delays, and loses nothing |
+| `std::cout` that leads to an `ofstream` | Not tried. `finish` flushes it, and the standard gives no way to sync it |

@@ -44,12 +44,15 @@ bool Supervisor::can_resume(const std::vector<Ending>& ended) const {
   const auto may_run = [&](const wire::Member& member) {
     return !member.is_vacancy() && job.holds(member);
   };
+  // A retired child of this process has been killed, but one on another host may run on.
+  const bool may_one_run_on =
+      ranks_.are_remote() &&
+      std::ranges::count(job.unwitnessed(), job.view().number, &membership::Ousted::view) > 0;
   const bool has_begun = job.view().number > 0 || (resumes_ > 0 && job.holders().empty());
   return has_begun && !job.is_past_its_work() &&
          std::ranges::any_of(ended, std::bind_front(&Supervisor::keeps_a_folder, this)) &&
          std::ranges::none_of(ended, is_final) &&
-         std::ranges::none_of(job.view().places, may_run) &&
-         std::ranges::count(job.unwitnessed(), job.view().number, &membership::Ousted::view) == 0 &&
+         std::ranges::none_of(job.view().places, may_run) && !may_one_run_on &&
          std::ranges::all_of(live_, [this](Rank rank) { return ranks_.can_restart(rank); });
 }
 
