@@ -3,7 +3,8 @@
 # record, and can give it to nobody. The others must elect without it. CONTROL: none is dropped.
 source "$(dirname "$0")/../harness/agents.sh"
 list_hosts 4
-export STEPS=100 NOTE_BYTES=3000
+# Chance may make that take two rounds, and a commit then gives `no_keeper`. So the ranks ask again.
+export STEPS=100 NOTE_BYTES=3000 PATIENT=1
 options=(--min-ranks 2)
 for host in 1 2 3 4; do start_agent $host; done
 expect agent1.log '^\[3\] view 1 of 4'

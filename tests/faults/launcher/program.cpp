@@ -44,8 +44,9 @@ void commit(const View& view, std::uint64_t step) {
   block_on_success([&](auto then) { view.commit({step, note}, std::move(then)); });
 }
 
-// The loop of docs/reference/checkpoints.md.
+// Unless PATIENT is set, `no_keeper` ends the program.
 void in_views(const Node& node, const auto& work) {
+  if (number("PATIENT") != 0) return run_in_views(node, [&](const View& view) { work(view); });
   for (;;) {
     const View view = next_view(node);
     try {
