@@ -1,4 +1,6 @@
 #include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include "launch/link/link.hpp"
 #include "launch/process/input_socket.hpp"
@@ -25,6 +27,16 @@ TEST(Carriers, PassALedgerThatIsLongerThanAnyLine) {
   EXPECT_TRUE(received[0].text == ledger.text);
   EXPECT_EQ(received[1].text, "next");
   EXPECT_FALSE(sender.has_unsent());
+}
+
+/// A commit waits for a record and its answer, which follow other small messages.
+TEST(Carriers, HoldNoMessageBackOverTcp) {
+  const int socket = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const Carrier carrier{os::Descriptor(socket)};
+  int has_no_delay = 0;
+  socklen_t length = sizeof has_no_delay;
+  ASSERT_EQ(::getsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &has_no_delay, &length), 0);
+  EXPECT_NE(has_no_delay, 0);
 }
 
 }  // namespace

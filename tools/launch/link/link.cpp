@@ -83,6 +83,9 @@ Carrier::Carrier(os::Descriptor input, os::Descriptor output)
       author_(bootstrap::random_value<std::uint64_t>() | 1) {
   stop_waiting(input_);
   stop_waiting(output_);
+  // Over TCP, each record of the ledger would otherwise wait 40 ms for an acknowledgement.
+  const int yes = 1;
+  ::setsockopt(input_.get(), IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
 }
 
 std::string Carrier::line_of(const Message& message, std::uint64_t author) {
