@@ -90,6 +90,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [What a change of the pool costs a large job](changes-of-a-large-job.md)
 - [One run saves in a folder](one-run-in-a-folder.md)
 - [Thousands of ranks on one host](thousands-of-ranks.md)
+- [A week in an hour, and a fault at peak traffic](a-week-in-an-hour.md)
 - [A cheap rank: state on first use](a-cheap-rank.md)
 
 ## Interfaces and tools

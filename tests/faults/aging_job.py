@@ -1,7 +1,7 @@
 """A detached job of pool/aging.cpp, which gets a week's stages, views, moves and output.
 
 Each day has a run of short stages, or of views in one stage. Then hosts are drained and given back,
-and the supervisor is killed. The job's processes are measured after each day.
+the supervisor is killed, and its host is lost. The job's processes are measured each day.
 """
 
 import contextlib
@@ -112,10 +112,10 @@ class Week:
             sleep(0.02)
             self.read_on()
 
-    def await_work(self) -> None:
+    def await_work(self, ranks: int = RANKS) -> None:
         self.read_on()
         saves = self.saves
-        self.wait(lambda: self.saves > saves + 1 and self.members >= RANKS, "work on all ranks")
+        self.wait(lambda: self.saves > saves + 1 and self.members >= ranks, "work")
 
     def ask(self, verb: str, host: int) -> None:
         command = begin(verb, [host])
@@ -142,24 +142,39 @@ class Week:
         views = self.views
         self.wait(lambda: self.views > views, "the next view")
 
-    def move(self, loses_its_disk: bool = False) -> None:
-        host = self.dice.choice([host for host, _ in find("./aging") if host != ELDER])
-        self.ask("drain", host)
-        power_off(host)
-        if loses_its_disk:
-            shutil.rmtree(f"disk{host}")
+    def bring_back(self, host: int) -> None:
         sh(f"ip link set v{host} master br0")
         start_sshd(host)
         self.ask("add", host)
         self.await_work()
         self.moves += 1
 
+    def move(self) -> None:
+        host = self.dice.choice([host for host, _ in find("./aging") if host != ELDER])
+        self.ask("drain", host)
+        power_off(host)
+        self.bring_back(host)
+
+    def await_recovery(self) -> float:
+        began = now()
+        self.await_work(RANKS - 1)
+        if now() - began > 20:
+            self.fail(f"work resumed after {now() - began:.1f} s")
+        return now() - began
+
     def takeover(self) -> None:
         os.kill(find("supervisor")[0][1], signal.SIGKILL)
-        began = now()
-        self.await_work()
-        if now() - began > 20:
-            self.fail(f"a takeover took {now() - began:.1f} s")
+        self.await_recovery()
+
+    def loss(self) -> float:
+        """Of the supervisor's host and its disk. Returns how long the job stood still."""
+        while (host := find("supervisor")[0][0]) == ELDER:
+            self.takeover()
+        power_off(host)
+        seconds = self.await_recovery()
+        shutil.rmtree(f"disk{host}")
+        self.bring_back(host)
+        return seconds
 
     def measure(self) -> Figures:
         return {
@@ -176,7 +191,7 @@ class Week:
         figures["view s"] = repeat(self.view, seconds / 10)
         figures["move s"] = repeat(self.move, seconds * (0.35 if has_stages else 0.85))
         figures["takeover s"] = repeat(self.takeover, seconds / 20)
-        self.move(loses_its_disk=True)
+        figures["loss s"] = self.loss()
         note(f"{self.age()}: " + ", ".join(f"{name} {x:.3g}" for name, x in figures.items()))
         return figures
 
@@ -184,7 +199,8 @@ class Week:
         """Checks all the output, and returns its size."""
         Path("end").touch()
         Path("hold").unlink()
-        follower = subprocess.Popen(["landfall", "attach", "job"], stdout=subprocess.PIPE)
+        attach = "landfall attach job 2>attach.log"
+        follower = subprocess.Popen(attach, shell=True, stdout=subprocess.PIPE)
         assert follower.stdout
         states, results, size = [list(range(PARTS))], set(), 0
         lines: dict[bytes, int] = {}  # So far, by process.
@@ -225,8 +241,8 @@ def play(seconds: float, size: int) -> None:
     output = week.finish()
     for name, first in days[0].items():
         last = days[-1].get(name, 0)
-        if name.endswith(" MB"):
-            first += BYTES_OF_AN_EVENT * week.events() / 1e6
-        if not name.endswith(" s") and last > 1.2 * first + 4:
-            week.fail(f"'{name}' has grown from {days[0][name]} to {last}")
+        # Output that is being copied takes some megabytes, and idle connections come and go.
+        slack = 20 + BYTES_OF_AN_EVENT * week.events() / 1e6 if name.endswith(" MB") else 12
+        if not name.endswith(" s") and last > first + slack:
+            week.fail(f"'{name}' has grown from {first} to {last}")
     holds(f"{week.age()}, and {output / 1e9:.1f} GB of right output")

@@ -29,6 +29,7 @@ const double block_share = setting("BLOCK_SHARE", 0.01);
 const double tile_share = setting("TILE_SHARE", 0.0003);
 const double receive_room_bytes = setting("ROOM", 2e9);
 const double sends_per_second = setting("RATE", 0);  // 0: no pacing.
+const u64 ms_between_records = setting("RECORD_MS", 1);
 constexpr double tags = 10'000;
 constexpr Tag record_tag = 1ULL << 62;
 
@@ -61,6 +62,7 @@ struct Peer {
   Direction in;
   bool is_up = true;
   bool is_unheard = true;  ///< In this session.
+  u64 records = 0;         ///< That it has had from there, of the higher priority.
   u64 session = 0;
   u64 generation = 0;
   double session_began_at = 0;
@@ -166,6 +168,7 @@ using Record = std::array<char, 4 * kib>;
 void receive_records(Rank rank, Tag tag, const std::shared_ptr<Record>& record) {
   node->receive(rank, tag, *record, [=, session = peers[rank].session](Completion done) {
     if (done.ok() && peers[rank].is_up && peers[rank].session == session) {
+      peers[rank].records += tag - record_tag;
       receive_records(rank, tag, record);
     }
   });
@@ -227,8 +230,8 @@ void start_load() {
 void log_traffic() {
   for (Rank rank = 0; rank < node->size(); ++rank) {
     const Peer& peer = peers[rank];
-    log_line("traffic {} pending {} received {}", rank, peer.in.pending + peer.out.pending,
-             peer.in.next - peer.in.pending);
+    log_line("traffic {} pending {} records {}", rank, peer.in.pending + peer.out.pending,
+             peer.records);
   }
 }
 
@@ -248,7 +251,8 @@ void log_traffic() {
     }
     if (tick % 100 == 0) std::fflush(failures);
     if (tick % 500 == 0) pool.submit(log_traffic);
-    send_record(tick / 2 % node->size(), tick % 2);
+    const u64 record = tick / ms_between_records;
+    if (tick % ms_between_records == 0) send_record(record / 2 % node->size(), record % 2);
   }
 }
 
