@@ -136,8 +136,10 @@ void add_pattern_cases(std::vector<Case>& cases) {
         fmt::format("{} --steps {} --delay-us 1000", blocks, std::min(hops / 2, 400)));
   }
   add("open-chain", "", " --senders 65 --cores 0 --workers 1");
+  add("chain-beside-tiles", "-2x12", machine(2, 12));
+  add("chain-beside-tiles", "-3x10", machine(3, 10));
 
-  for (const char* hub : {"star", "star-50us", "loom", "bursts"})
+  for (const char* hub : {"star", "star-50us", "loom", "bursts", "volleys"})
     add(hub, "-fat", " --fat yes --senders 16 --cores 24 --workers 24 --link none");
   add("incast", "-2", machine(3, 4));
   add("incast", "-7", eight);

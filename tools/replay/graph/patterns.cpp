@@ -176,6 +176,45 @@ void draw_bursts(Sketch& sketch) {
   }
 }
 
+/// Rank 0's workers make 20,000 blocks as fast as they can, and a neighbour answers each. They then
+/// compute for 30 ms.
+void draw_volleys(Sketch& sketch) {
+  const common::Zipf popularity(sketch.ranks - 1);
+  Rows answers;
+  for (std::uint32_t step = 0; step < sketch.steps; ++step) {
+    const Row heard = sketch.add(0, brief_us, 0, std::exchange(answers, {}));
+    Rows lull(sketch.cores);
+    for (Row& task : lull) task = sketch.add(0, 30'000, 0, {heard});
+    const Row start = sketch.add(0, brief_us, 0, std::move(lull));
+    Rows blocks(20'000);
+    for (Row& block : blocks) block = sketch.add(0, brief_us, sketch.bytes, {start});
+    for (const Row block : blocks)
+      answers.push_back(sketch.add(1 + popularity.draw(sketch.dice), 1, 256, {block}));
+  }
+  sketch.add(0, brief_us, 0, std::move(answers));
+}
+
+/// A record goes from rank to rank through tasks of 200 us, while all workers but one run tasks of
+/// 20 ms. In every other step, one of those makes a tile that the next rank needs three steps later.
+void draw_chain_beside_tiles(Sketch& sketch) {
+  const std::size_t lanes = std::max(sketch.cores, 2U) - 1;
+  Rows latest(sketch.ranks * lanes, Sketch::none);
+  std::vector<Rows> arriving(sketch.steps + 3, Rows(sketch.ranks, Sketch::none));
+  Row record = Sketch::none;
+  for (std::uint64_t step = 0; step < sketch.steps; ++step) {
+    for (std::size_t index = 0; index < latest.size(); ++index) {
+      const std::size_t rank = index / lanes;
+      const bool has_turn = index % lanes == step % lanes;
+      const bool makes_tile = has_turn && step % 2 == 0;
+      latest[index] = sketch.add(rank, sketch.about(20'000), makes_tile ? sketch.bytes : 0,
+                                 {latest[index], has_turn ? arriving[step][rank] : Sketch::none});
+      if (makes_tile) arriving[step + 3][(rank + 1) % sketch.ranks] = latest[index];
+    }
+    for (std::uint64_t hop = 100 * step; hop < 100 * (step + 1); ++hop)
+      record = sketch.add(hop, sketch.about(200), 4096, {record});
+  }
+}
+
 struct Pattern {
   std::string_view name;
   void (*draw)(Sketch&);
@@ -195,6 +234,8 @@ constexpr std::array patterns{
     Pattern{"star-50us", draw_star<50>, 4096, 200},
     Pattern{"loom", draw_loom, 16 << 10, 120},
     Pattern{"bursts", draw_bursts, 2048, 60},
+    Pattern{"volleys", draw_volleys, 4096, 10},
+    Pattern{"chain-beside-tiles", draw_chain_beside_tiles, 32 << 20, 40},
     Pattern{"incast", draw_incast, 256 << 10, 20'000},
     Pattern{"busy-sink", draw_busy_sink, 256 << 10, 35'000},
     Pattern{"halo", draw_halo, 128 << 10, 400},
