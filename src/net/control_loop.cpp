@@ -208,12 +208,13 @@ bool ControlLoop::should_hand_off(std::span<const epoll_event> events) {
   return !events.empty() && mailbox_.is_asleep() && may_hand_off();
 }
 
-/// A progress thread with a core of its own is in nobody's way.
+/// A progress thread with a core of its own is in nobody's way, and nor is one on the idle core of
+/// a chain. There the offer and the engine's return would only come between a record and its task.
 bool ControlLoop::may_hand_off() {
+  const protocol::Time now = engine_.wall_time();
   return shared_turns_ == nullptr && !engine_.shards().is_split() && !is_pinned_ && !is_grouping_ &&
-         shared_.copy_watch.is_calm() && queue_.worker_count() > 1 &&
-         !crowding_.is_crowded(engine_.wall_time()) &&
-         hand_offs_->are_wanted(os::ElapsedClock::now());
+         shared_.copy_watch.is_calm() && queue_.worker_count() > 1 && !crowding_.is_crowded(now) &&
+         !crowding_.chain().core(now) && hand_offs_->are_wanted(os::ElapsedClock::now());
 }
 
 HandOffs::Result ControlLoop::take_handed_turn() {
@@ -402,6 +403,7 @@ void ControlLoop::run_after_end(bool may_wait) {
 void ControlLoop::deliver(Batch batch) {
   if (ended_) return delivered_after_end_.append(std::move(batch));
   const bool is_lone = std::exchange(has_just_woken_, false) && batch.size() <= 2;
+  crowding_.chain().note_delivery();
   shard_loops_.add_visits(batch);
   hand_out(std::move(batch), queue_);
   if (is_lone) give_way();
@@ -446,6 +448,8 @@ void ControlLoop::post_routine(Operation& operation) {
   if (operation.is_inner || operation.at_once || !operation.needs_a_worker || is_own_thread())
     hand_offs_->note_work_without_workers(operation.posted_at);
   if (operation.kind == Operation::Kind::send) {
+    if (shard == nullptr && may_be_a_hop(operation))
+      crowding_.chain().note_post(sched_getcpu(), operation.posted_at);
     // The collectives and the store know whether they wait for a confirmation, and have said so.
     if (operation.alarm == nullptr && !operation.is_inner)
       operation.patient = engine_.outbox().patience().note_post(operation.posted_at);
@@ -476,6 +480,12 @@ void ControlLoop::post_receive(Operation& receive, bool is_for_a_shard) {
   if (!is_for_a_shard || !shard_loops_.post(&receive, receive.peer(), can_wait))
     post(&receive, can_wait);
   if (paths.era() != era) wake();
+}
+
+/// A smaller rank's long tasks would lose more to the movers than its chain gained.
+bool ControlLoop::may_be_a_hop(const Operation& send) const {
+  constexpr unsigned fewest_cores = 8;
+  return cores_ >= fewest_cores && send.size <= wire::max_eager_bytes && mailbox_.is_asleep();
 }
 
 bool ControlLoop::may_wait_for_this_core(protocol::Time now) const {

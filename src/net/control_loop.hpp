@@ -179,6 +179,7 @@ class ControlLoop final : public protocol::EngineHost {
   /// No later send overtakes it.
   void post_command(Job* job);
   Job* bind(Command& command);
+  [[nodiscard]] bool may_be_a_hop(const protocol::Operation& send) const;
   [[nodiscard]] bool may_wait_for_this_core(protocol::Time now) const;
   [[nodiscard]] bool may_need_most_of_a_core() const;
   void step_aside(protocol::Time now);

@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 
+#include "net/chain_watch.hpp"
 #include "net/poller.hpp"
 #include "os/affinity.hpp"
 #include "os/cpu_time.hpp"
@@ -35,6 +36,8 @@ class Crowding {
 
   /// Whether a mover may soon take the caller's core, and keep it for milliseconds.
   [[nodiscard]] bool shares_core_with_a_mover(protocol::Time now) const;
+
+  ChainWatch& chain() { return chain_; }
 
   // For the control thread.
   void enrol_control_thread();
@@ -84,6 +87,7 @@ class Crowding {
   std::atomic<protocol::Time> looked_at_{};
   std::atomic<unsigned> prompts_{0};
   std::array<std::atomic<int>, 16> movers_cores_{};  ///< Counting from 1.
+  ChainWatch chain_;
 };
 
 }  // namespace landfall::net

@@ -56,6 +56,7 @@ class Movers final : public protocol::BulkHost {
   void give_back(const protocol::Operation& operation, EngineNotice notice) override;
   protocol::Time clock() override { return os::ElapsedClock::now(); }
   bool is_crowded(protocol::Time now) override { return crowding_.is_crowded(now); }
+  bool has_chain(protocol::Time now) override { return crowding_.chain().core(now).has_value(); }
   /// Movers with a core of their own take no time from the tasks, so there is none to save.
   bool has_backlog(protocol::Time now) override {
     return crowding_.has_backlog(now) && !do_movers_take_turns(cores_, loops_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -9,13 +10,14 @@
 namespace landfall::net {
 
 /// The part of `cores` for one of the movers, which counts from 0. No two parts overlap unless
-/// there are too few cores, and none has `avoided` unless there is no other.
+/// there are too few cores, and none has `avoided` unless there is no other. Nor has any the core
+/// of a chain, if that leaves one for each mover.
 std::vector<unsigned> part_of(std::span<const unsigned> cores, unsigned mover, unsigned movers,
-                              unsigned avoided);
+                              unsigned avoided, std::optional<unsigned> chains = std::nullopt);
 
-/// Keeps the mover that makes it on other cores than the other progress threads, while the rank is
-/// crowded. The kernel gathers threads that wake each other, and two that share a core with a
-/// worker are held back for each other's time.
+/// Keeps the mover that makes it on other cores than the other progress threads and a chain, while
+/// the rank is crowded. The kernel gathers threads that wake each other, and two that share a core
+/// with a worker are held back for each other's time.
 ///
 /// The control thread is never confined, so its cores are the process's, however those change.
 class Seat {

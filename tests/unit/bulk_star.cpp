@@ -37,6 +37,7 @@ struct BulkStar::Pipe {
   std::uint64_t arrived = 0;
   std::uint64_t acknowledged = 0;
   std::uint64_t read = 0;
+  std::uint64_t read_before_figures = 0;
   std::uint64_t held_limit = 4 << 20;
   std::uint64_t wire_limit = 64 << 10;
   std::uint64_t window_end = 64 << 10;  ///< As far as the sender has heard. It never moves back.
@@ -69,6 +70,7 @@ class BulkStar::Host final : public BulkHost, public BulkClient {
   }
   Time clock() override { return star_.now_; }
   bool is_crowded(Time /*now*/) override { return star_.physics.without_a_core > Duration::zero(); }
+  bool has_chain(Time /*now*/) override { return star_.physics.has_chain; }
   bool has_backlog(Time /*now*/) override { return star_.physics.has_backlog; }
 
   void handle_released(Operation& operation) override {
@@ -406,6 +408,7 @@ void BulkStar::reset_figures() {
   figures_since_ = now_;
   queue_delays_.clear();
   for (const auto& host : hosts_) host->bytes_moved = host->writes = 0;
+  for (const auto& pipe : pipes_) pipe->read_before_figures = pipe->read;
 }
 
 double BulkStar::use_by(Rank rank) const {
@@ -414,6 +417,13 @@ double BulkStar::use_by(Rank rank) const {
 }
 
 std::uint64_t BulkStar::writes_by(Rank rank) const { return hosts_[rank]->writes; }
+
+std::ptrdiff_t BulkStar::busy_flows_from(Rank rank) const {
+  return std::ranges::count_if(pipes_, [&](const auto& pipe) {
+    return pipe->from == rank &&
+           10 * (pipe->read - pipe->read_before_figures) > hosts_[rank]->bytes_moved;
+  });
+}
 
 Duration BulkStar::queue_delay(double part) const {
   std::vector<Duration> delays = queue_delays_;

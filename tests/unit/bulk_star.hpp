@@ -24,6 +24,7 @@ struct StarPhysics {
   Duration without_a_core{};
   Duration wake_up_time = 20us;
   bool has_backlog = false;  ///< Of tasks, on every rank.
+  bool has_chain = false;
 };
 
 /// Several ranks' Bulks on one switch, in virtual time, to measure rate and queueing. Packets and
@@ -59,6 +60,8 @@ class BulkStar {
   [[nodiscard]] double use_by(Rank rank) const;
   /// The writes of chunks and grants that this rank has made.
   [[nodiscard]] std::uint64_t writes_by(Rank rank) const;
+  /// Those that have carried over a tenth of its bytes.
+  [[nodiscard]] std::ptrdiff_t busy_flows_from(Rank rank) const;
   /// What this part of all packets waited at most in the links' queues, as a record would have.
   [[nodiscard]] Duration queue_delay(double part) const;
 

@@ -215,6 +215,18 @@ TEST(Window, FillsALinkWithAShortQueueWhileThreadsWaitForCores) {
   EXPECT_LT(hub.queue_delay(0.99), 300us);
 }
 
+TEST(Window, FillsALinkWithTwoFlowsBesideAChain) {
+  Hub hub(Way::in, 1, {.without_a_core = 3ms, .has_chain = true});
+  EXPECT_GT(hub.measure(1s), 0.95);
+  EXPECT_EQ(hub.busy_flows_from(1), 2);
+}
+
+TEST(Window, StillFindsTheFlowsThatItNeedsBesideAChain) {
+  Hub hub(Way::in, 1,
+          {.flow_rate = 2e9, .round_trip = 150us, .without_a_core = 3ms, .has_chain = true}, 1s);
+  EXPECT_GT(hub.measure(), 0.85);
+}
+
 /// The most urgent receiver has no rival, and yet its stream is not alone on the link.
 TEST(Window, KeepsItsOrderThoughTheThreadsOfASenderWithManyReceiversWaitForCores) {
   Hub hub(Way::out, 7, {.without_a_core = 1ms});

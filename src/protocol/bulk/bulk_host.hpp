@@ -48,6 +48,8 @@ class BulkHost {
   virtual bool is_crowded(Time /*now*/) { return false; }
   /// Whether the workers have so many tasks waiting that a tile may as well come a little later.
   virtual bool has_backlog(Time /*now*/) { return false; }
+  /// Whether the program waits for one record after another, each of which crosses the tiles' link.
+  virtual bool has_chain(Time /*now*/) { return false; }
 
  protected:
   ~BulkHost() = default;

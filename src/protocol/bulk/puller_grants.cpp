@@ -12,6 +12,7 @@ Time Puller::grant() {
   Time deadline = never;
   window_.expire(now);
   window_.note_backlog(host_.has_backlog(now));
+  window_.note_chain(host_.has_chain(now));
   window_.note_demand({wanting_sources_, busy_sources_, have_one_priority(ready_by_urgency_)});
   for (;;) {
     // Senders take fair turns, and so do the messages of one that is busy with urgent ones.

@@ -56,8 +56,15 @@ void Trials::note_rate(double bytes_per_second, std::uint64_t most) {
 
   // Those beyond `most` take no part, so a trial starts from those that do.
   const std::uint64_t now = std::min(settled_, std::bit_ceil(most));
-  if (now == 1 || now >= most) widening_ = now == 1;
+  if (now <= fewest_ || now >= most) widening_ = now <= fewest_;
   trial_ = widening_ ? 2 * now : (now + 1) / 2;
+}
+
+void Trials::set_fewest(std::uint64_t fewest) {
+  fewest_ = fewest;
+  if (std::min(settled_, count()) >= fewest) return;
+  abandon_trial();
+  settled_ = std::max(settled_, fewest);
 }
 
 void Trials::give_up() {

@@ -25,7 +25,7 @@ class Trials {
   /// Measures the rate over a few windows, and then calls `note_rate` and returns it.
   std::optional<double> note_sample(const RateSample& sample, std::uint64_t window_bytes,
                                     std::uint64_t most);
-  /// Takes the rate achieved with `count()`, and picks the next number, from 1 to `most`.
+  /// Takes the rate achieved with `count()`, and picks the next number, up to `most`.
   void note_rate(double bytes_per_second, std::uint64_t most);
   /// Ends the trial under way as a failure.
   void give_up();
@@ -35,6 +35,8 @@ class Trials {
   void try_more(double bytes_per_second);
   /// Whether a trial that fails is followed by a long rest, even if it is the first.
   void set_reluctant(bool is_reluctant) { is_reluctant_ = is_reluctant; }
+  /// From now on the number is at least this.
+  void set_fewest(std::uint64_t fewest);
   /// Demand has lapsed, so that the rates before and after cannot be compared.
   void abandon_trial() {
     trial_.reset();
@@ -44,6 +46,7 @@ class Trials {
 
  private:
   std::uint64_t settled_;
+  std::uint64_t fewest_ = 1;
   std::optional<std::uint64_t> trial_;
   double settled_bytes_per_second_ = 1;
   std::uint64_t skipped_bytes_ = 0;  ///< While the last change took effect.

@@ -112,9 +112,10 @@ std::uint64_t Window::peers(const Share& share) const {
 bool Window::is_contested(const Share& share) const { return share.rivals > 0 && peers(share) > 1; }
 
 /// A lone peer's flows come in sets of one for each mover, or a mover with two would be the
-/// slowest.
+/// slowest. But each flow's packets queue ahead of a chain's records, and each mover takes a core.
+/// So beside a chain, no flows come that a trial has not asked for.
 std::uint64_t Window::flows_for(std::uint64_t count, const Share& share) const {
-  const bool in_sets = count > 1 && share.links == 1 && peers(share) == 1;
+  const bool in_sets = count > 1 && share.links == 1 && peers(share) == 1 && !has_chain_;
   return std::min<std::uint64_t>(in_sets ? count / 2 * flows_in_a_set_ : count * share.links,
                                  most_spread);
 }
@@ -401,6 +402,7 @@ bool Window::may_lack_flows(const Share& share, const Breadth::Arrival& arrival)
 /// as good as more flows, and needs no dial.
 void Window::run_trials(const Share& share, const Breadth::Arrival& arrival) {
   const std::uint64_t in_flight = std::max(window_bytes(share), arrival.sample.arrived_bytes);
+  flows_.set_fewest(has_chain_ && is_late(share) ? 2 : 1);
   const bool has_its_flows = share.flows == flows_for(flows_.count(), share);
   // Once a lone peer has a flow for each mover, fewer cost much rate, and more delay records.
   if (!flows_.is_trying()) flows_.set_reluctant(flows_.count() > 1 && peers(share) == 1);

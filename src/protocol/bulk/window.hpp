@@ -115,6 +115,8 @@ class Window {
   void note_late_movers(bool are_late) { are_movers_late_ = are_late; }
   /// Whether this node's workers have tasks waiting.
   void note_backlog(bool has_backlog) { has_backlog_ = has_backlog; }
+  /// Whether they wait for a chain of records.
+  void note_chain(bool has_chain) { has_chain_ = has_chain; }
   void note_demand(const Demand& demand) { demand_ = demand; }
   void issue(Flight& flight, Share& share, std::uint64_t bytes, Time now);
   /// TCP has delivered it, so it needs the link no more, however long it waits to be read.
@@ -163,6 +165,7 @@ class Window {
   bool is_crowded_ = false;
   bool are_movers_late_ = false;
   bool has_backlog_ = false;
+  bool has_chain_ = false;
   const Share* last_share_ = nullptr;  ///< Only to compare.
   Time alone_since_{};
   Duration least_round_trip_ = Duration::max();

@@ -195,7 +195,8 @@ void draw_volleys(Sketch& sketch) {
 }
 
 /// A record goes from rank to rank through tasks of 200 us, while all workers but one run tasks of
-/// 20 ms. In every other step, one of those makes a tile that the next rank needs three steps later.
+/// 20 ms. In every other step, one of those makes a tile that the next rank needs three steps
+/// later.
 void draw_chain_beside_tiles(Sketch& sketch) {
   const std::size_t lanes = std::max(sketch.cores, 2U) - 1;
   Rows latest(sketch.ranks * lanes, Sketch::none);
