@@ -16,6 +16,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Windows of records: bursts, long records and capped flows](windows-of-records.md)
 - [Windows on paths with jitter](windows-on-paths-with-jitter.md)
 - [Cheap hops, and the waits that are left](cheap-hops.md)
+- [A chain of records beside tiles and long tasks](chains-beside-tiles.md)
 - [Refusal instead of credit](refusal-instead-of-credit.md)
 - [Bounded turns, replies and waits in messaging](bounded-turns.md)
 - [Remembering revoked channels](revocations.md)
