@@ -17,7 +17,6 @@ namespace landfall::protocol {
 class Breadth {
  public:
   static constexpr std::uint64_t most = 128;
-  static constexpr std::uint64_t fewest_if_wide = 4;
 
   /// A sample, and how things stood when its chunk arrived.
   struct Arrival {
@@ -33,7 +32,7 @@ class Breadth {
 
   [[nodiscard]] std::uint64_t count() const { return trials_.count(); }
   /// Whether a leap has found that each path carries only a small part of the link.
-  [[nodiscard]] bool is_wide() const { return has_leapt_ && count() >= fewest_if_wide; }
+  [[nodiscard]] bool is_wide() const { return has_leapt_ && count() >= 4; }
   [[nodiscard]] bool is_trying() const { return leap_ || trials_.is_trying(); }
 
   /// For each arrival, even while the rate grows. True if it is time to call `leap`.

@@ -161,24 +161,14 @@ std::uint64_t Window::window_bytes(const Share& share) const {
 }
 
 /// Spread over n peers, one window would make small chunks, and a window each a long queue. So each
-/// may have a window over the root of n. Among slow paths it also follows the peer's own rate, or
-/// the slowest would hold so much that every change took long to show.
-std::uint64_t Window::peers_window_bytes(const Share& share) const {
-  if (share.waiting_window_bytes > 0) return share.waiting_window_bytes;
-  const auto bytes = static_cast<std::uint64_t>(static_cast<double>(window_bytes(share)) /
-                                                std::sqrt(spread(share)));
-  if (!paths_.is_wide() || most_paths(share) < Breadth::fewest_if_wide || is_growing_ ||
-      is_contested(share) || share.lately.bytes() == 0)
-    return bytes;
-  const double carried =
-      share.lately.bytes_per_second() * seconds(std::max(2 * window_time(), least_window_time));
-  return std::min(bytes, std::max(static_cast<std::uint64_t>(carried), min_bytes_));
+/// may have a window over the root of n, and its bytes are charged at as much less.
+std::uint64_t Window::scaled(std::uint64_t bytes, const Share& share) const {
+  return static_cast<std::uint64_t>(static_cast<double>(bytes) / std::sqrt(spread(share)));
 }
 
-/// A peer that uses all of its own window has one place of the spread, however slow it is.
-std::uint64_t Window::charge_for(std::uint64_t bytes, const Share& share) const {
-  if (share.waiting_window_bytes > 0) return bytes;
-  return bytes * window_bytes(share) / (spread(share) * peers_window_bytes(share));
+std::uint64_t Window::peers_window_bytes(const Share& share) const {
+  return share.waiting_window_bytes > 0 ? share.waiting_window_bytes
+                                        : scaled(window_bytes(share), share);
 }
 
 /// Each flow needs a second chunk on its way while its first arrives. A short window uses fewer
@@ -260,8 +250,7 @@ bool Window::has_room_for(const Share& share, bool overdraw) const {
                          counted_shares_ < 12 * wire_bytes / min_bytes_;
   // Each of the peers that it takes to fill the link is held only by its own limit.
   if (counted_shares_ - (share.counted_flights > 0 ? 1 : 0) < spread(share)) return true;
-  return charged_bytes_ + charge_for(chunk_bytes(share), share) / 2 <=
-             factor * window_bytes(share) &&
+  return charged_bytes_ + scaled(chunk_bytes(share), share) / 2 <= factor * window_bytes(share) &&
          (share.counted_flights > 0 || may_start);
 }
 
@@ -280,7 +269,7 @@ void Window::issue(Flight& flight, Share& share, std::uint64_t bytes, Time now) 
   flight.is_probe = foreign_.is_probing() && flights_ == 0;
   if (foreign_.is_probing() && !flight.is_probe) foreign_.note_company(now);
   flight.issued_at = now;
-  flight.charged_bytes = charge_for(bytes, share);
+  flight.charged_bytes = scaled(bytes, share);
   charged_bytes_ += flight.charged_bytes;
   const std::uint64_t wire_bytes = bytes_in(usual_wire_time_);
   flight.opening_bytes =

@@ -138,7 +138,7 @@ class Window {
   [[nodiscard]] bool is_contested(const Share& share) const;
   [[nodiscard]] std::uint64_t window_bytes(const Share& share) const;
   [[nodiscard]] std::uint64_t peers_window_bytes(const Share& share) const;
-  [[nodiscard]] std::uint64_t charge_for(std::uint64_t bytes, const Share& share) const;
+  [[nodiscard]] std::uint64_t scaled(std::uint64_t bytes, const Share& share) const;
   void note_peers_rate(Share& share, const Flight& flight, Duration elapsed) const;
   void note_turn(Share& share, Duration elapsed) const;
   void note_probe(const Flight& flight, Time now);
