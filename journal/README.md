@@ -43,6 +43,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Records under tiles](records-under-tiles.md)
 - [The movers' lock](movers-lock.md)
 - [What tiles cost a busy rank](what-tiles-cost-a-busy-rank.md)
+- [A fast rank among slow peers](a-fast-rank-among-slow-peers.md)
 - [A sender with many receivers](a-sender-with-many-receivers.md)
 - [What is left in `bulk`, `tiles` and `shallow-port`](what-is-left-for-tiles.md)
 - [Lending a tile's pages](lent-pages.md)

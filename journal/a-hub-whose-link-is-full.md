@@ -103,3 +103,26 @@ the 90th percentile, as long as this hub's full queue, and there the widest wind
 
 What is left to try is a budget from the node's *peak* rate, tiles included, divided among its busy connections and told to each peer. It
 needs a safe start, and runs on separate machines.
+
+## The chunks' side
+
+A sender answered each stream that had waited 0.3 s with a whole chunk, and all at one tick. Each receiver had several streams. Now such answers get every other place in the window a tick
+earlier. A receiver whose chunk took 0.1 s among 16 rivals asks for 10 KiB at a time, and dials no further stream, until its turn comes.
+
+| The modelled switch: 100 receivers, 500 Mbit/s | The urgent one's part of the link | The queue's p99, ms |
+|---|---|---|
+| Neither change | 0.14 | 38 |
+| Only answers within the window | 0.26 | 15 |
+| Only small grants, on one stream | 0.87 | 14 |
+| Both | 0.82 | 8 |
+
+| The hub above, with tiles of 8 MiB, for 15 s on crowded cores | 0.6 and the three fixes | Now |
+|---|---|---|
+| Bytes in the chunks' sockets, MB, in one run each | 5.2 | 0.3 |
+| The hub's sockets | 600 to 760 | 240 to 260 |
+| Its connections that were reset in 12 s | 3,000 3,700 5,000 | 630 910 |
+| The longest wait, s, beside a mean of 0.23 to 0.26 | 1.9 2.1 2.3 | 2.3 3.2 |
+| The same with 2 records for each rank, not 100 | 0.68 0.68 | 0.25 |
+
+No link was called dead in any of these. **The longest wait is no shorter,** since the control sockets still hold 3 to 8 MB, and the host's queue refuses 17,000 to 29,000 packets. 100 ranks were not
+run again. In the model, a sender with 127 receivers and too few sockets for two streams each can stay spread over all of them: the urgent one got 0.04 of a link of 2.5 Gbit/s, where it had 0.79.
