@@ -61,9 +61,8 @@ void Gets::ask(Get& get, std::uint64_t sent_ask) {
     part.ask = sent_ask != 0 ? sent_ask : peers_.next_id();
     asks_.emplace(ask_of(part), std::pair(&get, index++));
     if (!asks_by_bucket_.empty()) asks_by_bucket_.insert(bucket_name_of(part));
-    if (sent_ask == 0)
-      peers_.tell_in_turn(part.name.owner, get.priority,
-                          {Ask{part.ask, part.name.key, get.priority}});
+    sent_ask != 0 ? peers_.count_ask(part.name.owner)
+                  : peers_.ask_in_turn(part.name.owner, {part.ask, part.name.key, get.priority});
   }
 }
 
@@ -90,7 +89,7 @@ void Gets::handle(Rank source, const AskAgain& again) {
   for (auto next = asks_by_bucket_.lower_bound({source, again.bucket, 0}); next != end; ++next) {
     const auto [get, index] = asks_.at({source, std::get<2>(*next)});
     const Part& part = get->parts[index];
-    peers_.tell(source, Ask{part.ask, part.name.key, get->priority});
+    peers_.ask_in_turn(source, {part.ask, part.name.key, get->priority});
   }
 }
 

@@ -24,6 +24,7 @@ struct Identity {
   Rank rank = 0;
   std::uint32_t generation = 0;
   detail::Site site{};
+  Rank job_size = 1;
 };
 
 /// When a message goes, among those that share a link.

@@ -49,6 +49,15 @@ struct AskAgain {
   std::uint64_t bucket;
 };
 
+/// Follows every `asks_in_a_batch` asks, which stay in the asker's window until it is answered.
+struct BatchEnd {
+  std::uint64_t unused = 0;
+};
+/// Answers a `BatchEnd`. The owner has sent as many grants since, or has none waiting for the rank.
+struct BatchDone {
+  std::uint64_t unused = 0;
+};
+
 // From an edition to its bytes.
 
 /// One rank's attempt to fetch an edition.
@@ -115,7 +124,7 @@ struct Probe {
 };
 
 using Control = std::variant<Ask, Forget, Grant, AskAgain, Join, Pull, Feed, Report, Leave, Verdict,
-                             Probe, Urge, Hurry, Paging>;
+                             Probe, Urge, Hurry, Paging, BatchEnd, BatchDone>;
 
 /// A `Control` on the wire.
 struct Header {
@@ -130,6 +139,8 @@ std::optional<Control> decode(const Header& header);
 
 /// A larger block would often have to be pulled, and would hold up the messages behind it.
 inline constexpr std::size_t max_inline_bytes = 8 << 10;
+
+inline constexpr std::size_t asks_in_a_batch = 64;
 
 inline constexpr unsigned bucket_bits = 13;
 constexpr std::uint64_t bucket_of(BlockKey key) {

@@ -16,6 +16,18 @@ constexpr std::size_t few_parcels = 8;
 /// What may be unconfirmed covers a long path, and is all that an urgent get waits for.
 constexpr std::size_t charge_per_message = 512;
 constexpr std::size_t most_charge = 512 * (charge_per_message + (4 << 10));
+/// The lines share this much, and each may have a few parcels more.
+constexpr std::size_t shared_charge = 32 << 20;
+constexpr std::size_t charge_per_parcel = 1 << 10;
+constexpr std::size_t least_charge = few_parcels * parcel_bytes;
+
+/// The windows of all ranks add up to a number of grants that an owner can keep waiting.
+std::size_t batches_in_a_window(Rank job_size) {
+  constexpr std::size_t of_all_ranks = 1 << 18;
+  constexpr std::size_t fewest = 256;
+  constexpr std::size_t most = most_charge / charge_per_message;
+  return std::clamp(of_all_ranks / job_size, fewest, most) / asks_in_a_batch;
+}
 
 }  // namespace
 
@@ -37,7 +49,10 @@ struct Peers::Guard {
 };
 
 Peers::Peers(Host& host, Identity self, LossHandler on_loss)
-    : host_(host), self_(self), on_loss_(std::move(on_loss)) {}
+    : host_(host),
+      self_(self),
+      on_loss_(std::move(on_loss)),
+      batches_in_a_window_(batches_in_a_window(self.job_size)) {}
 
 void Peers::ask_at_once(Rank owner, const Ask& ask, Callback sent) {
   first_asks_.fetch_add(1, std::memory_order_relaxed);
@@ -62,25 +77,117 @@ void Peers::tell(Rank rank, const Control& control, Function<void()> sent) {
   if (sent) parcel.sent.push_back(std::move(sent));
 }
 
-void Peers::tell_in_turn(Rank rank, std::int32_t priority, InTurn message) {
+void Peers::ask_in_turn(Rank owner, const Ask& ask) {
   if (has_ended_) return;
-  Line& line = lines_[rank];
-  if (line.charge < most_charge) return add_in_turn(line, rank, priority, std::move(message));
-  line.waiting.emplace(priority, std::move(message));
+  Line& line = lines_[owner];
+  if (!line.asks.empty() || !has_room(line) || is_window_full(line))
+    return void(line.asks.emplace(ask.priority, ask));
+  add_ask(line, owner, ask);
 }
 
-void Peers::add_in_turn(Line& line, Rank rank, std::int32_t priority, InTurn message) {
-  const std::size_t charge = charge_per_message + message.payload.size();
-  Parcel& parcel = add(line, rank, message.control, std::move(message.payload));
+void Peers::grant_in_turn(Rank rank, std::int32_t priority, const Grant& grant, Pinned payload) {
+  if (has_ended_) return;
+  Line& line = lines_[rank];
+  if (line.grants.empty() && has_room(line))
+    return add_in_turn(line, rank, priority, grant, std::move(payload));
+  line.grants.emplace(priority, std::pair(grant, std::move(payload)));
+  ++waiting_grants_;
+}
+
+void Peers::ask_again_in_turn(Rank rank, std::uint16_t bucket) {
+  if (has_ended_) return;
+  Line& line = lines_[rank];
+  if (has_room(line)) return add_in_turn(line, rank, top_priority, AskAgain{bucket});
+  line.buckets_to_ask_again.insert(bucket);
+}
+
+/// No line takes more than all of them leave, as in a switch's shared buffer. So ranks that have
+/// stopped cannot keep it all.
+bool Peers::has_room(const Line& line, std::size_t halves) const {
+  const std::size_t own = line.charge + line.unconfirmed_parcels * charge_per_parcel;
+  const std::size_t left_to_it = shared_charge - std::min(charge_ - own, shared_charge);
+  return 2 * line.charge < halves * most_charge &&
+         2 * own < halves * (least_charge + left_to_it / 2);
+}
+
+void Peers::add_in_turn(Line& line, Rank rank, std::int32_t priority, const Control& control,
+                        Pinned payload) {
+  const std::size_t charge = charge_per_message + payload.size();
+  Parcel& parcel = add(line, rank, control, std::move(payload));
   parcel.priority = std::max(parcel.priority, priority);
   parcel.charge += charge;
   line.charge += charge;
+  charge_ += charge;
+}
+
+/// A full window holds up no grant, or two ranks that ask each other would both wait.
+void Peers::add_waiting(Line& line, Rank rank) {
+  auto& buckets = line.buckets_to_ask_again;
+  while (!buckets.empty() && has_room(line))
+    add_in_turn(line, rank, top_priority, AskAgain{buckets.extract(buckets.begin()).value()});
+  while (has_room(line)) {
+    const bool may_ask = !line.asks.empty() && !is_window_full(line);
+    if (may_ask && (line.grants.empty() || line.asks.begin()->first > line.grants.begin()->first)) {
+      const Ask ask = line.asks.extract(line.asks.begin()).mapped();
+      if (is_wanted_(rank, ask)) add_ask(line, rank, ask);
+    } else if (!line.grants.empty()) {
+      add_next_grant(line, rank);
+    } else {
+      return;
+    }
+  }
+}
+
+void Peers::add_ask(Line& line, Rank owner, const Ask& ask) {
+  add_in_turn(line, owner, ask.priority, ask);
+  count_ask(line, owner);
+}
+
+void Peers::add_next_grant(Line& line, Rank rank) {
+  auto next = line.grants.extract(line.grants.begin());
+  --waiting_grants_;
+  add_in_turn(line, rank, next.key(), next.mapped().first, std::move(next.mapped().second));
+  ++line.grants_since_answer;
+  while (line.batches_owed > 0 &&
+         (line.grants.empty() || line.grants_since_answer >= asks_in_a_batch)) {
+    --line.batches_owed;
+    line.grants_since_answer = 0;
+    tell(rank, BatchDone{});
+  }
+}
+
+void Peers::count_ask(Line& line, Rank owner) {
+  if (owner == self_.rank || ++line.asks_in_batch < asks_in_a_batch) return;
+  line.asks_in_batch = 0;
+  set_open_batches(line, owner, line.open_batches + 1);
+  tell(owner, BatchEnd{});
+}
+
+void Peers::set_open_batches(Line& line, Rank owner, std::size_t count) {
+  const bool was_full = is_window_full(line);
+  line.open_batches = count;
+  if (is_window_full(line) != was_full) was_full ? --full_windows_ : ++full_windows_;
+  line.watch = count > 0 ? watch(owner) : nullptr;
+}
+
+void Peers::handle(Rank source, const BatchEnd& /*end*/) {
+  Line& line = lines_[source];
+  if (line.grants.empty()) return tell(source, BatchDone{});
+  if (line.batches_owed++ == 0) line.grants_since_answer = 0;
+}
+
+void Peers::handle(Rank source, const BatchDone& /*done*/) {
+  Line& line = lines_[source];
+  if (line.open_batches == 0) return;  // The batch was of an earlier session.
+  set_open_batches(line, source, line.open_batches - 1);
+  add_waiting(line, source);
 }
 
 Peers::Parcel& Peers::add(Line& line, Rank rank, const Control& control, Pinned payload) {
   const std::size_t bytes = sizeof(Header) + payload.size();
-  // A bad block fails its whole parcel, and only grants may be sent again out of order.
-  const bool is_grant = std::holds_alternative<Grant>(control);
+  // A bad block fails its whole parcel, and only answers may be sent again out of order.
+  const bool is_grant =
+      std::holds_alternative<Grant>(control) || std::holds_alternative<BatchDone>(control);
   if (line.open && (line.open->has_grants != is_grant || line.open->bytes + bytes > parcel_bytes))
     flush(line, rank);
   if (!line.open) line.open = std::make_unique<Parcel>();
@@ -118,8 +225,9 @@ void Peers::flush(Line& line, Rank rank) {
   const Precedence precedence{
       .priority =
           is_in_stream ? std::max(parcel.priority, default_collective_priority - 1) : top_priority,
-      .is_awaited = line.charge > most_charge / 2};
+      .is_awaited = !has_room(line, /*halves=*/1)};
   ++line.unconfirmed_parcels;
+  charge_ += charge_per_parcel;
   host_.send(rank, control_tag, pieces, precedence,
              [this, &line, rank, sent = std::move(line.open)](const Completion& done) {
                handle_sent(line, rank, *sent, done.error);
@@ -129,24 +237,24 @@ void Peers::flush(Line& line, Rank rank) {
 void Peers::handle_sent(Line& line, Rank rank, Parcel& parcel, const Error& error) {
   --line.unconfirmed_parcels;
   line.charge -= parcel.charge;
+  charge_ -= parcel.charge + charge_per_parcel;
   check_for_room(error);
   // A block's memory is bad. The rank hears that cause when it tries to fetch the block.
   if (error.code == ErrorCode::invalid_argument && !parcel.payloads.empty()) {
     for (const Header& header : parcel.headers) tell(rank, decode(header).value());
   }
   for (Function<void()>& sent : parcel.sent) sent();
-  while (!line.waiting.empty() && line.charge < most_charge) {
-    auto next = line.waiting.extract(line.waiting.begin());
-    const Ask* const ask = std::get_if<Ask>(&next.mapped().control);
-    if (ask == nullptr || is_wanted_(rank, *ask))
-      add_in_turn(line, rank, next.key(), std::move(next.mapped()));
-  }
+  add_waiting(line, rank);
 }
 
 void Peers::drop_waiting() {
   has_ended_ = true;
+  waiting_grants_ = 0;
   for (auto& [rank, line] : lines_) {
-    line.waiting.clear();
+    line.asks.clear();
+    line.grants.clear();
+    line.buckets_to_ask_again.clear();
+    line.watch = nullptr;
     line.open = nullptr;
   }
 }
@@ -176,6 +284,9 @@ Peers::Watch Peers::watch(Rank rank) {
       host_.guard(rank, tag_of(next_id(), 0), [this, rank, own = current](const Completion& ended) {
         if (own.expired()) return;
         guards_.erase(rank);
+        // The gets of these asks fail now.
+        lines_[rank].asks.clear();
+        set_open_batches(lines_[rank], rank, 0);
         on_loss_(rank, ended.error);
       });
   return guard;

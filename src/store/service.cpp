@@ -130,7 +130,8 @@ Service::Service(const Channel& channel, std::shared_ptr<Services> all,
       all_(std::move(all)),
       side_thread_(std::move(side_thread)),
       steps_(OrderedQueue(*std::make_shared<RunAtOnce>()).shared_state()),
-      machine_(*this, {channel.rank(), detail::generation_of(channel), detail::site_of(channel)}) {}
+      machine_(*this, {channel.rank(), detail::generation_of(channel), detail::site_of(channel),
+                       channel.size()}) {}
 
 std::uint64_t Service::next_number() { return ++all_->last_number; }
 

@@ -132,7 +132,9 @@ void SimulatedNetwork::end_session(Rank one, Rank other, sim::Duration until_rea
 
 void SimulatedNetwork::restart(Rank rank) {
   store::Identity self{
-      .rank = rank, .site = {.rack = rank / ranks_on_a_host_ % 2, .host = rank / ranks_on_a_host_}};
+      .rank = rank,
+      .site = {.rack = rank / ranks_on_a_host_ % 2, .host = rank / ranks_on_a_host_},
+      .job_size = static_cast<Rank>(current_.size())};
   if (Process* const old = current_[rank]) {
     self.generation = old->self.generation + 1;
     old->machine.handle_end({ErrorCode::closed});
