@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 
-#include "bootstrap/rpc/rpc_loop.hpp"
+#include "os/descriptor.hpp"
 
 namespace landfall::membership {
 namespace {
@@ -16,10 +16,12 @@ constexpr std::size_t most_other_descriptors = 3500;
 }  // namespace
 
 Switchboard::Switchboard(Handlers handlers)
-    : handlers_(std::move(handlers)),
-      most_(bootstrap::descriptor_limit() -
-            std::min(bootstrap::descriptor_limit() / 2, most_other_descriptors)),
-      poller_(::epoll_create1(EPOLL_CLOEXEC)) {}
+    : handlers_(std::move(handlers)), poller_(::epoll_create1(EPOLL_CLOEXEC)) {}
+
+bool Switchboard::has_room() const {
+  const std::size_t shared = os::descriptors_to_share();
+  return lines_.size() < shared - std::min(shared / 2, most_other_descriptors);
+}
 
 void Switchboard::hold(os::Descriptor socket) {
   const int key = socket.get();

@@ -26,7 +26,7 @@ class Switchboard {
   explicit Switchboard(Handlers handlers);
 
   /// Whether another line may stay open after its first answer.
-  [[nodiscard]] bool has_room() const { return lines_.size() < most_; }
+  [[nodiscard]] bool has_room() const;
   void hold(os::Descriptor socket);
   /// Tells the ranks and spares that there is news.
   void send_news();
@@ -47,7 +47,6 @@ class Switchboard {
   void watch_output(Held& held);
 
   Handlers handlers_;
-  std::size_t most_;
   os::Descriptor poller_;
   std::map<int, Held> lines_;  ///< By socket.
 };

@@ -30,6 +30,13 @@ class Descriptor {
   int fd_ = -1;
 };
 
+/// How many descriptors this process may have open.
+std::size_t descriptor_limit();
+/// Keeps so many from the parts that take a share of what there is, and can do with fewer.
+void set_descriptors_aside(std::size_t count);
+/// The limit, less those.
+std::size_t descriptors_to_share();
+
 /// Makes room for that many more descriptors. The kernel doubles the table on demand, and in a
 /// process with threads the call that does so sleeps for about 20 ms. The table never shrinks.
 void grow_descriptor_table(std::size_t more);

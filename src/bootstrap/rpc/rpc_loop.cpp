@@ -2,7 +2,6 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <utility>
@@ -49,15 +48,9 @@ bool has_not_knocked(const Connection& connection) {
 
 }  // namespace
 
-std::size_t descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur;
-}
-
 RpcLoop::RpcLoop(const wire::Secret& secret)
     : secret_(secret),
-      max_outbound_(std::clamp<std::size_t>(descriptor_limit() / 2, 2, 2048)),
+      max_outbound_(std::clamp<std::size_t>(os::descriptors_to_share() / 2, 2, 2048)),
       max_inbound_(max_outbound_ / 2) {}
 
 void RpcLoop::serve(std::span<const os::Descriptor> listeners, Answerer answerer,

@@ -12,9 +12,6 @@
 
 namespace landfall::bootstrap {
 
-/// How many descriptors this process may have open.
-std::size_t descriptor_limit();
-
 /// The bootstrap RPC client and server: one request and one reply for each connection. It runs on
 /// the calling thread, within the descriptor limit. Handlers run inside `wait`.
 class RpcLoop {

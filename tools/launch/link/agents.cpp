@@ -30,6 +30,7 @@ Agents::Agents(Plan plan, Handlers handlers)
       handlers_(std::move(handlers)),
       seats_(plan_.places),
       time_to_come_(bootstrap::join_timeout_from_environment()) {
+  claim_descriptors();
   AgentSetup& setup = plan_.setup;
   const bootstrap::Interfaces interfaces;
   const bootstrap::Address any = bootstrap::wildcard_address(interfaces.has_ipv6());
@@ -48,6 +49,7 @@ Agents::Agents(Plan plan, Handlers handlers)
 void Agents::begin(const Environment& variables, const std::optional<ProcessSpec>& step) {
   if (step) step_.emplace(*step);
   for (const auto& [name, value] : variables) plan_.setup.variables[name] = value;
+  set_descriptors_aside();
   thread_ = std::jthread(std::bind_front(&Agents::serve, this));
 }
 
@@ -81,6 +83,7 @@ void Agents::serve(const std::stop_token& stop) {
     if (now < next_pulse_) continue;
     next_pulse_ = now + pulse_period;
     for (Seat& seat : seats_) send_pulse(seat);
+    set_descriptors_aside();
     std::erase_if(callers_, [&](const auto& entry) {
       const Caller& caller = entry.second;
       if (!caller.place)

@@ -91,6 +91,8 @@ class Agents {
 
   /// For a host that comes later. Its agent is started from here if it has a `login`.
   Place add_place(const std::string& name, const std::optional<std::string>& login);
+  /// Throws, with the number, if the descriptor limit has no room for them. It takes the mutex.
+  void require_descriptors_for(std::size_t more_agents);
   /// Starts an agent there or begins to wait for one. If it has one that is unknown, a new one
   /// looks for that. Throws if a start fails at once.
   void summon(Place place, Tries tries);
@@ -230,6 +232,12 @@ class Agents {
   void look_at_start(Place place);
   void look_at_trial(Place place);
 
+  // In agents_descriptors.cpp.
+  /// For all places, before any agent comes. Throws if the limit is too low.
+  void claim_descriptors();
+  /// For the agents that there are, or that are awaited.
+  void set_descriptors_aside() const;
+
   // In agents_ending.cpp.
   struct Conclusion;
   /// Whether the agent, or its ssh, is still on its way out.
@@ -244,6 +252,7 @@ class Agents {
   std::vector<Observer*> observers_;
   bool is_followed_ = false;
   std::atomic<bool> awaits_the_silent_ = false;
+  std::size_t claimed_descriptors_ = 0;
   std::mutex mutex_;
   os::Descriptor listener_;
   Poller poller_;

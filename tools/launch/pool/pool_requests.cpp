@@ -166,10 +166,12 @@ void Pool::add(const PoolRequest& request, const std::vector<HostSlot>& slots, c
     if (const auto known = given > 1 ? ranks_.count_slots_on(host) : 0; known > 0 && given != known)
       refuse("the job has {} with slots={}, and that cannot change", host, known);
   }
+  const auto is_new = [this](const std::string& host) { return ranks_.places_of(host).empty(); };
+  ranks_.agents().require_descriptors_for(std::ranges::count_if(hosts, is_new));
   if (!request.knows_its_rack) ranks_.take_racks(slots);
   Spares& spares = ranks_.spares();
   for (const std::string& host : hosts) {
-    if (ranks_.places_of(host).empty()) ranks_.add_host(host, slots);
+    if (is_new(host)) ranks_.add_host(host, slots);
     ranks_.forget_problem(host);
     second_names_.erase(host);
     grow_by(host, scene);
