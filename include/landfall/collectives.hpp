@@ -50,6 +50,10 @@ struct CollectiveOptions {
 /// - `revoked`, at once, if a member is restarted. The replacement hears when it is readmitted.
 /// - `invalid_argument` if sizes, counts, types or operations differ, or an argument is bad, once
 ///   the ranks that differ have entered. `too_large` if a multicast's buffer is too small.
+/// - `no_room` if the process's collectives would have over 2^21 transfers pending, since more
+/// could
+///   not all fail within 10 s. A root has one for each other rank, and each operation counts 8
+///   more.
 ///
 /// Operations keep waiting for a live member that has not posted, or has yet to readmit a
 /// replacement. So does a rank that the root or owner did not list.

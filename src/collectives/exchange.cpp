@@ -41,6 +41,11 @@ Exchange::Exchange(Setting setting, std::shared_ptr<const Seat> seat, Request re
   sends_.reserve(slots);
 }
 
+std::size_t Exchange::count_transfers() const {
+  // It has a slot for its value, and in each round one for its own operand and for each receive.
+  return std::max<std::size_t>(2, signatures_.size() - states_.size());
+}
+
 void Exchange::begin() {
   // Writing it back shows now that the result will fit, while the others can still be failed too.
   if (!memory::read_guarded(carried_, slots_[0]) || !memory::write_guarded(carried_, slots_[0]))

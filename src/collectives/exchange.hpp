@@ -53,6 +53,7 @@ class Exchange : public Folding {
   };
 
   [[nodiscard]] bool needs_every_member() const override { return true; }
+  [[nodiscard]] std::size_t count_transfers() const override;
   void handle_departure(const Completion& left) override;
   void handle_failure(const Completion& done) override;
   void hand_over() override;

@@ -80,6 +80,8 @@ class Root final : public Participant {
   }
 
  private:
+  [[nodiscard]] std::size_t count_transfers() const override { return receivers_.size(); }
+
   void begin() override {
     if (is_relayed(tile_.size()) && !receivers_.empty()) {
       if (!find_relays()) return;

@@ -3,10 +3,18 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include <cassert>
+
 #include "protocol/base/allocation.hpp"
 
 namespace landfall::collectives {
 namespace {
+
+// All pending collectives must be able to fail in time. The unit is what one transfer takes for
+// that: see journal/bugs/many-collectives-fail-late.md.
+constexpr std::size_t most_pending_charge = 2 * std::size_t{max_pending_operations};
+constexpr std::size_t charge_of_its_own = 8;
+std::atomic<std::size_t> pending_charge = 0;
 
 class Refusal final : public Operation {
  public:
@@ -27,6 +35,7 @@ class Refusal final : public Operation {
 }  // namespace
 
 void refuse(Setting setting, std::string cause) {
+  setting.shared_tags.reset();  // It sends nothing, and need not wait for them.
   std::make_shared<Refusal>(std::move(setting), std::move(cause))->start();
 }
 
@@ -44,8 +53,27 @@ void Operation::start() {
   absl::Cleanup withdraw = [this] { beginning_.claim.reset(); };
   post_guard(needs_every_member());
   std::move(withdraw).Cancel();
+  is_in_line_ = charge_pending() && turn_;
   // An earlier `Collectives` on this channel may have an operation of this number pending.
-  if (!turn_ || setting_.registry->enter(*turn_, beginning_)) beginning_.run();
+  if (!is_in_line_ || setting_.registry->enter(*turn_, beginning_)) return beginning_.run();
+  if (entries_ == 1) return;
+  // The guard has ended before the wait began.
+  const protocol::AllocationScope scope(true);
+  detail::run_inner(channel(), [self = shared_from_this()] { self->stop_waiting(); });
+}
+
+bool Operation::charge_pending() {
+  const std::size_t charge = charge_of_its_own + count_transfers();
+  is_beyond_limit_ = pending_charge.fetch_add(charge) + charge > most_pending_charge;
+  is_beyond_limit_ ? pending_charge -= charge : charge_ = charge;
+  return !is_beyond_limit_;
+}
+
+void Operation::fail_for_the_limit() {
+  fail(ErrorCode::no_room, channel().rank(),
+       fmt::format("this process has reached its limit of pending collectives, which is {} "
+                   "transfers with {} more for each collective",
+                   most_pending_charge, charge_of_its_own));
 }
 
 Callback Operation::in_turn(Callback step) {
@@ -60,7 +88,7 @@ Callback Operation::in_turn(Callback step) {
           due = std::make_unique<DueStep>(std::move(step))](Completion done) mutable {
     due->done = std::move(done);
     self->due_steps_.push(Batch(due.release()));
-    if (self->entries_++ == 0) self->run_due_steps();
+    self->entries_++ == 0 ? self->run_due_steps() : self->stop_waiting();
   };
 }
 
@@ -96,7 +124,7 @@ void Operation::post_guard(bool needs_all) {
 void Operation::Beginning::run() noexcept {
   const std::shared_ptr<Operation> self = claim->redeem();
   self->take_step({}, [&] {
-    self->begin();
+    self->is_beyond_limit_ ? self->fail_for_the_limit() : self->begin();
     // With no post of its own, only the guard can tell whether the channel is still open.
     self->awaits_guard_ = self->awaits_guard_ || self->outstanding_ == 1;
   });
@@ -108,10 +136,20 @@ void Operation::Beginning::run() noexcept {
 }
 
 void Operation::end_turn() {
-  if (!turn_) return;
-  Job* const next = setting_.registry->leave(*turn_);
-  turn_.reset();
-  if (next != nullptr) run_aside(*next);
+  if (!std::exchange(is_in_line_, false)) return;
+  // A failure revokes the channel, so those behind it are about to stop waiting.
+  const bool passes_it_on = result_.ok() || !setting_.shared_tags;
+  if (Job* const next = setting_.registry->leave(*turn_, passes_it_on)) run_aside(*next);
+}
+
+/// An operation that waits for shared tags fails with its guard, whose end is the one step that can
+/// be due. A long line would otherwise fail one by one, each after a trip to another thread.
+void Operation::stop_waiting() {
+  if (!setting_.shared_tags || !setting_.registry->give_up(*turn_)) return;
+  is_in_line_ = false;
+  run_due_steps();
+  assert(!result_.ok());
+  beginning_.claim->redeem()->take_step({}, [] {});
 }
 
 void Operation::reserve_a_thread() {
@@ -179,6 +217,7 @@ void Operation::finish_if_due() {
     channel().cancel(OperationId{guard_});
   if (is_guarded && awaits_guard_ && result_.ok()) return;
   has_finished_ = true;
+  pending_charge -= std::exchange(charge_, 0);
   if (setting_.shared_tags) end_turn();
   reservation_ = {};
   wind_up();

@@ -49,6 +49,8 @@ class Operation : public std::enable_shared_from_this<Operation> {
  protected:
   /// Posts the first sends and receives.
   virtual void begin() = 0;
+  /// How many of them it keeps pending while it waits for the other members.
+  [[nodiscard]] virtual std::size_t count_transfers() const { return 2; }
   /// Revokes the channel, which ends the outstanding posts here and on the other members.
   virtual void handle_failure(const Completion& done);
   /// Whether no member can finish without this one, so that its closing midway must fail them all.
@@ -161,6 +163,10 @@ class Operation : public std::enable_shared_from_this<Operation> {
   }
 
   void end_turn();
+  void stop_waiting();
+  /// False if too much is pending.
+  bool charge_pending();
+  void fail_for_the_limit();
   void post_guard(bool needs_all);
   void handle_guard(const Completion& done, bool needs_all);
   void finish_if_due();
@@ -168,6 +174,9 @@ class Operation : public std::enable_shared_from_this<Operation> {
   Setting setting_;
   const TagBlock own_tags_;
   std::optional<Registry::Turn> turn_;
+  bool is_in_line_ = false;
+  bool is_beyond_limit_ = false;
+  std::size_t charge_ = 0;
   Beginning beginning_;
   detail::SumThreads::Reservation reservation_;
   // A progress thread must not wait for a lock behind a thread that may be pre-empted. So it leaves

@@ -7,7 +7,7 @@
 namespace landfall::collectives {
 
 Registry::Turn::Turn(ChannelId channel, Tag first_tag) {
-  Line own{{{channel, first_tag}, nullptr}};
+  Line own{{{channel, first_tag}, this}};
   place_ = own.extract(own.begin());
 }
 
@@ -20,16 +20,25 @@ std::shared_ptr<Registry> Registry::of(const Channel& channel) {
 bool Registry::enter(Turn& turn, Job& resume) {
   const std::scoped_lock lock(line_mutex_);
   const bool is_free = !line_.contains(turn.place_.key());
-  turn.place_.mapped() = &resume;
+  if (!is_free) turn.resume_ = &resume;
   turn.in_line_ = line_.insert(std::move(turn.place_));  // It goes behind its equals.
   return is_free;
 }
 
-Job* Registry::leave(Turn& turn) {
+Job* Registry::leave(Turn& turn, bool passes_it_on) {
   const std::scoped_lock lock(line_mutex_);
   const auto key = turn.in_line_->first;
   const auto next = line_.erase(turn.in_line_);
-  return next != line_.end() && next->first == key ? next->second : nullptr;
+  if (!passes_it_on || next == line_.end() || next->first != key) return nullptr;
+  return next->second->resume_.exchange(nullptr);
+}
+
+bool Registry::give_up(Turn& turn) {
+  if (turn.resume_ == nullptr) return false;
+  const std::scoped_lock lock(line_mutex_);
+  if (turn.resume_.exchange(nullptr) == nullptr) return false;
+  line_.erase(turn.in_line_);
+  return true;
 }
 
 void Registry::watch_restarts(const Channel& channel, const void* owner, const Sources& members) {

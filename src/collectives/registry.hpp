@@ -24,10 +24,11 @@ class Registry {
 
    private:
     friend Registry;
-    using Line = std::multimap<std::pair<ChannelId, Tag>, Job*>;
+    using Line = std::multimap<std::pair<ChannelId, Tag>, Turn*>;
 
     Line::node_type place_;
     Line::iterator in_line_{};
+    std::atomic<Job*> resume_ = nullptr;  ///< While it waits.
   };
 
   static std::shared_ptr<Registry> of(const Channel& channel);
@@ -38,8 +39,10 @@ class Registry {
 
   /// True if the tags are free. Otherwise `leave` returns `resume` to the one before, in its time.
   bool enter(Turn& turn, Job& resume);
-  /// The job of the next in line, or null.
-  Job* leave(Turn& turn);
+  /// The job of the next in line, or null. Unless it `passes_it_on`, all the others must give up.
+  Job* leave(Turn& turn, bool passes_it_on = true);
+  /// Leaves the line before its turn. False if that has come, and then `resume` runs.
+  bool give_up(Turn& turn);
 
   /// Has the channel revoked when one of `members` is restarted, until `owner` is forgotten.
   void watch_restarts(const Channel& channel, const void* owner, const Sources& members);

@@ -129,6 +129,8 @@ class Owner final : public TreeMember {
   }
 
  private:
+  [[nodiscard]] std::size_t count_transfers() const override { return ranks_.size() - 1; }
+
   void begin() override {
     for (std::size_t index = 1; index < ranks_.size(); ++index) {
       receive(ranks_[index], TagBlock::for_offers(result_.tag),

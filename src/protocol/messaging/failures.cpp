@@ -65,6 +65,8 @@ void Messaging::set_failure(Operation& operation, CauseRef cause) {
   if (operation.is_guard && operation.failure->code == ErrorCode::revoked)
     await_verdicts_on(operation.sources);
   const Shards::Guard guard(context_.shards, operation.alarm != nullptr);
+  operation.is_later_failure = operation.alarm != nullptr && *operation.alarm &&
+                               !operation.is_guard && operation.failure->code == ErrorCode::revoked;
   if (operation.alarm != nullptr && revocations_.handle_failed_step(operation)) {
     backlog_.defer([this] {
       revocations_.revoke_for_failed_steps();
