@@ -445,7 +445,7 @@ void ControlLoop::post_routine(Operation& operation) {
     if (is_routine && may_need_most_of_a_core()) return step_aside(now);
     prompt_rescheduling(now);
   };
-  if (operation.is_inner || operation.at_once || !operation.needs_a_worker || is_own_thread())
+  if (operation.ends_in_a_turn() || is_own_thread())
     hand_offs_->note_work_without_workers(operation.posted_at);
   if (operation.kind == Operation::Kind::send) {
     if (shard == nullptr && may_be_a_hop(operation))
@@ -510,7 +510,7 @@ void ControlLoop::step_aside(protocol::Time now) {
 
 /// Under a backlog, the engine writes sends in groups. So it does those that its own turn posts.
 bool ControlLoop::may_write_itself(const Operation& send) const {
-  if (send.awaits_buffer || send.is_bound) return false;
+  if (send.awaits_buffer) return false;
   // A poster that loses its core in the lane holds up all later records.
   if (crowding_.shares_core_with_a_mover(send.posted_at)) return false;
   return mailbox_.is_asleep() ||

@@ -89,6 +89,16 @@ class Lane : public testing::Test {
   std::deque<Post> posts_;
 };
 
+TEST_F(Lane, IsNotLentWhileASendOfAnEarlierSessionMayStillEnter) {
+  {
+    const ExpressLane::Pledge pledge(lane_);
+    lend();
+    EXPECT_EQ(enter(), Entry::refused);
+  }
+  lend();
+  EXPECT_EQ(enter(), Entry::writer);
+}
+
 TEST_F(Lane, TakesOnePassengerAtATime) {
   lend();
   ASSERT_EQ(enter(), Entry::writer);

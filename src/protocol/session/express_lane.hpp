@@ -59,6 +59,18 @@ class ExpressLane {
     return size <= head_bytes_.load(std::memory_order_relaxed);
   }
 
+  /// A send that is bound to a session holds this from its look at the epoch until it has entered.
+  /// The lane is not lent meanwhile, so what it enters cannot be the next session's connection.
+  class Pledge {
+   public:
+    explicit Pledge(ExpressLane& lane) : lane_(lane) { ++lane_.pledges_; }
+    Pledge(const Pledge&) = delete;
+    ~Pledge() { --lane_.pledges_; }
+
+   private:
+    ExpressLane& lane_;
+  };
+
   /// Unless it is refused, the operation then belongs to the engine.
   Entry enter(Operation& send, Parcel& parcel, bool may_ride) {
     if (claim(send, free)) return Entry::writer;
@@ -102,9 +114,10 @@ class ExpressLane {
   // For the engine.
 
   /// The engine may not write to `connection`, or destroy it, until `is_closed`. The lane closes
-  /// by itself after `credit` records.
+  /// by itself after `credit` records, and stays closed during a `Pledge`.
   void lend(Connection& connection, std::uint32_t credit, EagerAllowance::Room room,
             std::uint32_t head_bytes) {
+    if (pledges_ > 0) return;
     credit_ = credit;
     head_bytes_.store(head_bytes, std::memory_order_relaxed);
     room_.store(room, std::memory_order_relaxed);
@@ -180,6 +193,7 @@ class ExpressLane {
   std::atomic<std::uintptr_t> state_{0};
   std::atomic<Parcel*> passenger_{nullptr};
   bool awaits_passenger_ = false;
+  std::atomic<std::uint32_t> pledges_{0};
   std::atomic<Time> written_at_{};
   std::atomic<EagerAllowance::Room> room_{};
   Connection* connection_ = nullptr;

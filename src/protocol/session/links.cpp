@@ -168,6 +168,11 @@ ExpressLane::Entry Links::claim_lane(Operation& send, ExpressLane::Space& space,
   wire::FrameWriter writer(space);
   if (!messaging_.outbox().lay_out_express(send, writer)) return Entry::refused;
   parcel.frames = writer.bytes();
+  std::optional<ExpressLane::Pledge> pledge;
+  if (send.is_bound) {
+    pledge.emplace(lane);
+    if (send.epoch != peer->in.epoch) return Entry::refused;
+  }
   // A head needs the engine at once, for the rest of its frames.
   if (const Entry entry = lane.enter(send, parcel, is_eager); entry != Entry::writer) return entry;
   if (!a_lane_was_used_.load()) a_lane_was_used_.store(true);

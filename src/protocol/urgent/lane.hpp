@@ -17,6 +17,8 @@
 
 namespace landfall::protocol {
 
+class Peers;
+
 /// Any thread may call these.
 class UrgentHost {
  public:
@@ -62,7 +64,8 @@ class UrgentLane {
     bool is_corrupt;
   };
 
-  UrgentLane(UrgentHost& host, const Presence& presence) : host_(host), presence_(presence) {}
+  UrgentLane(UrgentHost& host, const Presence& presence, const Peers& peers)
+      : host_(host), presence_(presence), peers_(peers) {}
 
   // For posting threads.
 
@@ -167,6 +170,7 @@ class UrgentLane {
 
   UrgentHost& host_;
   const Presence& presence_;
+  const Peers& peers_;
   /// Channels share these. The count is prime, since programs number theirs in strides.
   alignas(64) std::array<std::atomic<bool>, 509> maybe_urgent_{};
   alignas(64) std::atomic<bool> has_news_{false};

@@ -4,6 +4,7 @@
 
 #include "protocol/base/allocation.hpp"
 #include "protocol/messaging/copies.hpp"
+#include "protocol/peers.hpp"
 #include "protocol/urgent/lane.hpp"
 
 namespace landfall::protocol {
@@ -14,14 +15,13 @@ namespace {
 bool suits_readers(const Operation& receive) {
   const std::thread::id sleeper = receive.callback.sleeper();
   return !receive.is_inner && !receive.is_in_collective() && !receive.at_once &&
-         !receive.awaits_buffer && sleeper != detail::any_sleeper() &&
+         !receive.is_unattended && !receive.awaits_buffer && sleeper != detail::any_sleeper() &&
          sleeper != detail::no_sleeper();
 }
 
 /// Its frame, without the numbers. Empty if it can have none.
 std::vector<std::byte> copy_of(const Operation& send) {
-  if (send.size > max_urgent_bytes || send.awaits_buffer || send.is_bound ||
-      send.refusal != ErrorCode::ok)
+  if (send.size > max_urgent_bytes || send.awaits_buffer || send.refusal != ErrorCode::ok)
     return {};
   std::vector<std::byte> frame(sizeof(wire::Frame) + send.size);
   wire::FrameWriter writer(frame);
@@ -102,7 +102,10 @@ bool UrgentLane::post_send(std::unique_ptr<Ticket> ticket, absl::FunctionRef<voi
   const std::uint32_t distance = chain.count++ > 0 ? send.serial - chain.last_serial : 0;
   chain.last_serial = send.serial;
 
-  const bool has_copy = !copy.empty() && to.pipe && to.pipe->is_open &&
+  // A later session gets its pipe under this lock, and only after the epoch has changed.
+  const bool is_outdated =
+      send.operation.is_bound && send.operation.epoch != peers_.epoch_of(send.key.peer);
+  const bool has_copy = !copy.empty() && !is_outdated && to.pipe && to.pipe->is_open &&
                         distance <= std::numeric_limits<std::uint16_t>::max() &&
                         may_overtake_on(send.key.channel);
   if (has_copy) {

@@ -15,7 +15,7 @@ Usher::Usher(const Context& context, Messaging& messaging)
 Usher::~Usher() = default;
 
 UrgentLane& Usher::make_lane(UrgentHost& host) {
-  owned_lane_ = std::make_unique<UrgentLane>(host, context_.presence);
+  owned_lane_ = std::make_unique<UrgentLane>(host, context_.presence, context_.peers);
   detail::hand_over_at(&lane_);
   lane_ = owned_lane_.get();
   return *owned_lane_;
