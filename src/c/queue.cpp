@@ -24,6 +24,9 @@ class HostQueue final : public ReadyQueue {
   [[nodiscard]] unsigned worker_count() const noexcept override { return workers_; }
   /// C has no `block_on`.
   [[nodiscard]] bool owes_callbacks_in_order() const noexcept override { return false; }
+  /// C cannot say which threads run its jobs. So Landfall's own waits take no turn in an ordered
+  /// queue over this one either.
+  [[nodiscard]] bool has_worker(std::thread::id /*thread*/) const noexcept override { return true; }
 
   /// Jobs that the scheduler still holds may push others after the handle has been freed.
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override {

@@ -137,6 +137,7 @@ class ControlLoop final : public protocol::EngineHost {
   bool are_movers_crowded() override;
   void copy_aside(protocol::Operation& operation) override { copiers_.submit(operation); }
   void withdraw_copy(protocol::Operation& operation) override { copiers_.withdraw(operation); }
+  void run_aside(Function<void()>&& work) override { movers_.threads().run(std::move(work)); }
   wire::Nonce random_nonce() override { return wire::random_nonce(); }
   std::string status_report(const Snapshot& snapshot) override { return status_report_(snapshot); }
   std::string answer_observer(wire::Question question) override {

@@ -86,8 +86,7 @@ void ControlLoop::post_urgent(UrgentLane& lane, Operation& operation) {
   const protocol::Time now = operation.posted_at = os::ElapsedClock::now();
   const bool is_send = operation.kind == Operation::Kind::send;
   const Rank peer = is_send ? operation.peer() : 0;
-  if (operation.is_inner || operation.at_once || !operation.needs_a_worker || is_own_thread())
-    hand_offs_->note_work_without_workers(now);
+  if (operation.ends_in_a_turn() || is_own_thread()) hand_offs_->note_work_without_workers(now);
   const protocol::ClearPaths& paths = engine_.messaging().clear_paths();
   const protocol::ClearPaths::Era era = paths.era();
   const bool can_wait = !is_send && paths.is_clear(operation, era);

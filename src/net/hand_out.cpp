@@ -1,5 +1,7 @@
 #include "net/hand_out.hpp"
 
+#include "protocol/base/operation.hpp"
+
 namespace landfall::net {
 
 void hand_out(Batch jobs, ReadyQueue& queue) {
@@ -11,6 +13,10 @@ void hand_out(Batch jobs, ReadyQueue& queue) {
     const std::thread::id sleeper = job->sleeper();
     if (sleeper == std::thread::id()) {
       for_workers.push(job);
+      continue;
+    }
+    if (sleeper == protocol::Operation::nobody()) {
+      job->run();
       continue;
     }
     flush();

@@ -364,6 +364,11 @@ void Core::check_if_urgent(Operation& operation) {
 }
 
 bool Core::validate(Draft& operation, bool has_matched) {
+  // The end of a standing receive also destroys the program's handler.
+  const bool is_standing = operation->kind == Operation::Kind::standing;
+  operation->is_unattended = !is_standing && !operation->callback;
+  operation->needs_a_worker =
+      is_standing || (operation->callback && operation->callback.sleeper() == std::thread::id());
   check_if_urgent(*operation);
   if (std::string fault = fault_in(*operation, size); !fault.empty())
     operation->failure = protocol::make_cause(ErrorCode::invalid_argument, std::move(fault));
@@ -398,9 +403,6 @@ void Core::command(Function<void(protocol::Engine&)> work) {
 OperationId Core::post(Draft operation) {
   const auto alive = hold();
   const OperationId id{operation->id};
-  // The end of a standing receive also destroys the program's handler.
-  operation->needs_a_worker = operation->kind == Operation::Kind::standing ||
-                              operation->callback.sleeper() == std::thread::id();
   if (!validate(operation)) return id;
   loop.post(*operation);
   std::ignore = operation.release();

@@ -174,11 +174,13 @@ bool Refusals::mind_gaps(Operation& post) {
     add_to(gap);
     if (post.callback) {
       gap.repeat = likeness_of(post);
-      post.callback = [is_heard = gap.is_heard,
-                       callback = std::move(post.callback)](Completion done) mutable {
-        *is_heard = true;
-        callback(std::move(done));
-      };
+      const std::thread::id sleeper = post.callback.sleeper();
+      post.callback = Waking(
+          sleeper,
+          [is_heard = gap.is_heard, callback = std::move(post.callback)](Completion done) mutable {
+            *is_heard = true;
+            callback(std::move(done));
+          });
     }
     gaps_.insert_or_assign(line, std::move(gap));
   } else if (found != gaps_.end()) {

@@ -129,6 +129,7 @@ void Engine::handle_tick() {
   connector_.handle_tick();
   watchlist_.begin_sweep(wall_time());
   warn_of_old_operations();
+  if (printer_->needs_help()) host_.run_aside([printer = printer_] { printer->print_all(); });
   tell_bulk([](Bulk& bulk) { bulk.handle_tick(); });
 }
 

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 #include "protocol/balancer.hpp"
+#include "protocol/base/printer.hpp"
 
 #include "protocol/base/config.hpp"
 #include "protocol/base/ledger.hpp"
@@ -209,6 +210,7 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   bool must_wake_all_ = false;
   Time next_tick_;
   Time next_warning_{};
+  std::shared_ptr<Printer> printer_ = std::make_shared<Printer>();
   AgeWarnings of_sends_;
   AgeWarnings of_receives_;
   bool closed_ = false;

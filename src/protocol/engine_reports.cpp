@@ -125,14 +125,13 @@ void Engine::warn_rarely(std::string text) {
 /// A sink may block, so it runs on a worker.
 void Engine::log(LogLevel level, std::string text) {
   if (level < config_.log_level) return;
-  ledger_.add_log_job([sink = config_.log_sink, level, text = std::move(text),
-                       rank = config_.rank](std::uint64_t dropped) mutable {
-    if (dropped > 0) {
-      const AllocationScope scope(true);  // An exception from a job would end the process.
+  ledger_.add_log_job([&](std::uint64_t dropped) -> Function<void()> {
+    if (dropped > 0)
       text += fmt::format(" ({} earlier lines were dropped while the workers were busy)", dropped);
-    }
-    if (sink) return sink(level, text);
-    std::fprintf(stderr, "landfall[%u]: %s\n", rank, text.c_str());
+    if (config_.log_sink)
+      return [sink = config_.log_sink, level, text = std::move(text)] { sink(level, text); };
+    printer_->add(fmt::format("landfall[{}]: {}\n", config_.rank, text));
+    return [printer = printer_] { printer->print_all(); };
   });
 }
 

@@ -159,6 +159,8 @@ class EngineHost {
   virtual void copy_aside(Operation& operation) = 0;
   /// The operation has failed, so its release should not wait for a copy that has not begun.
   virtual void withdraw_copy(Operation& operation) = 0;
+  /// Has another thread do work that may block. A host may leave that undone.
+  virtual void run_aside(Function<void()>&& /*work*/) {}
   virtual wire::Nonce random_nonce() = 0;
   virtual std::string status_report(const Snapshot& snapshot) = 0;
   /// For any question but `status`.

@@ -440,14 +440,15 @@ std::vector<ChannelId> Ledger::channels_to_revoke_on_close() const {
   return channels;
 }
 
-void Ledger::add_log_job(Function<void(std::uint64_t dropped)> write) {
+void Ledger::add_log_job(absl::FunctionRef<Function<void()>(std::uint64_t dropped)> make) {
   const Shards::Guard guard(shards_);
   if (log_jobs_.use_count() > max_log_jobs) {
     ++dropped_log_jobs_;
     return;
   }
-  add_job([counted = log_jobs_, dropped = std::exchange(dropped_log_jobs_, 0),
-           write = std::move(write)]() mutable { write(dropped); });
+  add_job([counted = log_jobs_, write = make(std::exchange(dropped_log_jobs_, 0))]() mutable {
+    write();
+  });
 }
 
 void Ledger::stamp(Time now) {

@@ -97,9 +97,9 @@ class Ledger {
   void add_job_at_once(Function<void()> function) {
     turn_->ready.push(turn_->at_once.emplace_back(Job::from(std::move(function))));
   }
-  /// The same for a log line, which is dropped if the workers are too far behind. `write` is told
+  /// The same for a log line, which is dropped if the workers are too far behind. `make` is told
   /// how many were dropped just before it.
-  void add_log_job(Function<void(std::uint64_t dropped)> write);
+  void add_log_job(absl::FunctionRef<Function<void()>(std::uint64_t dropped)> make);
   /// Gives `now` as their `ready_at` to the completions that have none yet.
   void stamp(Time now);
   [[nodiscard]] Time last_ready_at() const { return turn_->last_ready_at; }

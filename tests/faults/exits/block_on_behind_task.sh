@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A task holds up no block_on, even on a pool of one. Only the program's own code needs a worker.
 # A send with no callback comes before the wait. CONTROL=1: that send has an AtOnce callback.
-# Known issue: block_on returned after
 source "$(dirname "$0")/../harness/processes.sh"
 build block_on_behind_task
 job 60 2 ./block_on_behind_task

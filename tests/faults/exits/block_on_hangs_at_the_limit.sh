@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A model-made test. With 2^20 operations pending, the only worker calls block_on for a send. That needs no worker,
 # and must return no_room. The control has 1,000 fewer pending.
-# Known issue: had not returned
 source "$(dirname "$0")/../harness/processes.sh"
 build refused_wait
 job 100 1 ./refused_wait

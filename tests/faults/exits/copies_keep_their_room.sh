@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Only the program's own code needs a worker, and full buffers only slow the sender.
 # All workers send copies with no callback, and drain when there is no room. CONTROL=1: each copy has an AtOnce callback.
-# Known issue: still gave no_room
 source "$(dirname "$0")/../harness/processes.sh"
 build copies_keep_their_room
 job 90 2 ./copies_keep_their_room

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # An operation that is left unmatched is explained after warn_after, here 2 s.
 # The only worker is the one that waits. CONTROL=1: a second worker is free.
-# Known issue: no warning came
 source "$(dirname "$0")/../harness/processes.sh"
 build warning_needs_worker
 LANDFALL_WARN_AFTER=2s job 60 2 ./warning_needs_worker

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # C: landfall_run_in_views never returns to the work after a crash, on an ordered queue over the program's own.
 # CONTROL=1: the program's queue is used without the ordered one.
-# Known issue: has not called the work again
 source "$(dirname "$0")/../harness/stores.sh"
 build_test c_recovery_loop_hangs
 for _ in 1 2 3 4; do

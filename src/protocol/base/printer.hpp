@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <cstdio>
+#include <mutex>
+#include <string>
+#include <utility>
+
+#include "landfall/job_stack.hpp"
+
+namespace landfall::protocol {
+
+/// The log's lines for the standard error stream, which may block. A worker prints them, so that
+/// they come before the callbacks that follow. If none has by the second tick, another thread does.
+class Printer {
+ public:
+  /// Any thread may call these two, but only the second can wait.
+  void add(std::string line) {
+    lines_.push(Batch(Job::from([line = std::move(line)] { std::fputs(line.c_str(), stderr); })));
+  }
+  void print_all() {
+    const std::lock_guard lock(mutex_);
+    is_helped_ = false;
+    has_waited_ = false;
+    lines_.take().run_all();
+  }
+
+  /// For each tick. If it says yes, the caller has another thread call `print_all`.
+  bool needs_help() {
+    return !lines_.empty() && has_waited_.exchange(true) && !is_helped_.exchange(true);
+  }
+
+ private:
+  JobStack lines_;
+  std::atomic<bool> has_waited_ = false;
+  std::atomic<bool> is_helped_ = false;
+  std::mutex mutex_;
+};
+
+}  // namespace landfall::protocol
