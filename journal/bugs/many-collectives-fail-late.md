@@ -22,6 +22,7 @@ CPU-microseconds to fail one, on two cores of a host with a load of about 130:
 | A contribution | 12 | 10 |
 
 The loss is known after 7.3 s. So the limit leaves the errors about as long as 2^20 receives take: under 2 s on those cores.
+At the limit, the last of 29,537 reductions on 64 ranks failed after 8.6 s there, and so did the last of 209,715 sums on two.
 
 **A wrong guess.** Leaving the line was not enough. Guards fail oldest first, so each failure handed the turn to an operation whose
 guard was still 4,096 places away, and all made the trip as before.

@@ -16,5 +16,6 @@ a stalled thread writes into the next session.
 
 **Cost.** Requests and replies go through the engine, and never by the express lane or as urgent copies. A chain of 20,000 calls on loopback took 63 to 71 us
 each, against 50 to 56 (three runs each in turn, on two cores of a busy host). Other messages pay one test of a flag.
+They have [got their lanes back](../what-a-record-and-a-call-had-lost.md) since.
 
 **Test.** `CallOf.AnEarlierLifeGetsNoReplyAndHoldsUpNoDrain` failed before.
