@@ -72,3 +72,22 @@ A block beyond its sender's share was pulled. The share counts bytes until they 
 
 The simpler rule would put a record behind a whole backlog of blocks, and let each of 500 senders start with 256 KiB. With a round trip of
 1 ms, `incast-7` took 1.39 to 1.49 s against 1.41 to 1.44, and `shallow-port` 5.2 to 6.3 ms against 5.6 to 5.7. On a short path the rule gained nothing.
+
+## The quiet rows
+
+The old rules and the new ran in one build, by a switch. **The host was losing up to five cores to others, so these show only that no loss is
+large.** The whole gate was not run, and nothing was timed through C.
+
+| | Old | New |
+|---|---|---|
+| `fat 150us`; `50us`; `64-peers`, thousands a second | 193, 191; 390, 440; 179, 187 | 195, 199; 337, 475; 181, 192 |
+| `fat tiles` | 144, 145, 112, 123, 109, 130 | 121, 133, 110, 119, 123, 128 |
+| `rate 1k`; three senders | 741, 705; 933, 1,060 | 702, 716; 995, 954 |
+| `capped-records` | 220, 108, 161, 100, 97, 115 | 162, 94, 92, 95, 111, 233 |
+| The same, crowded | 96, 98, 98, 132, 97 | 92, 90, 96, 82, 93 |
+| `seismic-8x4`; `cg-8x4`; `record-chain`, s | 2.50, 2.29; 2.76, 2.02; 1.16, 1.14 | 2.35, 2.29; 2.93, 1.90; 1.16, 1.16 |
+| `halo-8x4` | 1.30, 1.33, 3.05, 2.54, 1.86, 1.66 | 1.40, 1.36, 3.47, 2.29, 2.08, 1.68 |
+| `capped-flows` | 0.70, 0.77, 0.81, 0.76, 0.76, 0.76 | 0.72, 0.94, 0.90, 0.82, 0.83, 0.76 |
+| The same, crowded, with one worker | 0.87, 0.75, 0.85, 0.80, 0.78, 0.72 | 0.75, 0.76, 0.86, 0.92, 0.73, 0.78 |
+
+`capped-records` may have lost 5%. In the crowded runs of `capped-flows`, the sender reached none of the changed rules.
