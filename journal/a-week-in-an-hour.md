@@ -32,6 +32,12 @@ Two things gave: [the old stages](bugs/ledger-keeps-every-roster.md), and [commi
 takeover](bugs/commits-wait-for-a-delayed-acknowledgement.md). These runs lack the second fix, and the daily loss of the supervisor's
 host with its disk, which came later. In a run of two minutes, work resumed within 9.7 s of each of seven such losses.
 
+A last run of five minutes had both fixes and size 512. On all seven days a stage took 0.2 s, a takeover 0.9 to 1.2 s and a lost
+host 9.0 to 9.2 s. **Its output failed the check:** a process's first line had not come before its later ones. That run's files were
+not kept, so a loss is not ruled out. The likely cause is open: `attach` prints what a host has, although that host's copy is still
+catching up on earlier supervisors' files. `pool/attach_prints_a_young_copy_out_of_order.sh` showed that in 4 of 4 runs, with no line
+lost. The check now tells the two apart. A fix needs the copy to know the earlier files' sizes, and to serve nobody until it has them.
+
 ### Old stages
 
 | Option | Why not |

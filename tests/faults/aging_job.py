@@ -70,6 +70,7 @@ class Week:
         make_pool(len(HOSTS), len(HOSTS))
         self.dice = random.Random(1)
         self.views = self.saves = self.moves = self.members = self.bytes_read = 0
+        self.early_lines = 0  # They came before an earlier one of their process.
         self.confirmed = (0, 0)  # A stage and a step.
         for name, text in {"script": script, "stages": "0\n", "progress": "", "hold": ""}.items():
             Path(name).write_text(text)
@@ -203,13 +204,12 @@ class Week:
         follower = subprocess.Popen(attach, shell=True, stdout=subprocess.PIPE)
         assert follower.stdout
         states, results, size = [list(range(PARTS))], set(), 0
-        lines: dict[bytes, int] = {}  # So far, by process.
+        lines: dict[bytes, set[int]] = {}  # By process.
         for line in follower.stdout:
             size += len(line)
             process, number, kind, *rest = line[:100].split()[1:]
-            if int(number) > lines.setdefault(process, 0):
-                self.fail(f"the output lacks line {lines[process]} of {process!r}")
-            lines[process] = max(lines[process], int(number) + 1)
+            self.early_lines += int(number) > len(lines.setdefault(process, set()))
+            lines[process].add(int(number))
             if kind == b"result":
                 results.add(int(process.split(b".")[0]))
             if kind != b"step":
@@ -219,6 +219,8 @@ class Week:
                 states.append([(x * (2 * i + 3) + share) % 2**64 for i, x in enumerate(states[-1])])
             if int(rest[1]) != sum(states[int(rest[0])]) % 2**64:
                 self.fail(f"the sum is wrong in {line!r}")
+        if gaps := [process for process, got in lines.items() if len(got) <= max(got)]:
+            self.fail(f"the output lacks lines of {gaps}")
         self.read_on()
         if follower.wait() != 0 or len(results) != self.confirmed[0] + 1:
             self.fail(f"the job gave {follower.returncode}, with {len(results)} results")
@@ -245,4 +247,6 @@ def play(seconds: float, size: int) -> None:
         slack = 20 + BYTES_OF_AN_EVENT * week.events() / 1e6 if name.endswith(" MB") else 12
         if not name.endswith(" s") and last > first + slack:
             week.fail(f"'{name}' has grown from {first} to {last}")
+    if week.early_lines:
+        bug(f"{week.early_lines} lines came before earlier ones")
     holds(f"{week.age()}, and {output / 1e9:.1f} GB of right output")

@@ -1,5 +1,7 @@
 #!/usr/bin/env bash
 # Heavy: it takes an hour, or as many seconds as WEEK says.
+# Known issue: lines came before earlier ones
+# Rare: `attach` must follow a host that has just returned
 # Busy: the ranks never rest.
 # One detached job with four ranks on six hosts goes through thousands of stages, views, moves and returning hosts, and prints
 # gigabytes. Every sum and line must be right, and descriptors, threads, ports and memory must stay flat. With SIZE=4096 its rosters
