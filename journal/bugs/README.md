@@ -29,6 +29,10 @@ names, so search the whole page too.
 - [The simulator took two changes of holders for one](sim-two-changes-taken-for-one.md)
 - [A test of exhausted memory failed by chance, in three ways](tests-address-space-limit-below-use.md)
 - [A test's cut of 20 s lasted for 47](tests-cut-of-64-hosts-lasts-too-long.md)
+- [A test's flood fits the early budget by chance](tests-flood-fits-the-budget.md)
+- [The NFS test's clients are one client to the server](tests-nfs-clients-share-delegations.md)
+- [Two tests of SIGTERM race the agent's notice](tests-obliger-races-the-notice.md)
+- [A test takes a slow election for a job that stands still](tests-slow-election-fails-a-commit.md)
 
 ## OpenMP
 
@@ -143,6 +147,7 @@ names, so search the whole page too.
 - [A graph's row was dropped for its label](120-graph-rows-dropped.md)
 - [`replay` gave its error after 13 s](146-replay-late-exit.md)
 - [`replay` took up to 26 times `--memory`](160-block-pool-kept-its-holes.md)
+- [An added rank slows the replay for good](an-added-rank-slows-the-replay.md)
 - [A graph or a table of hosts with two readings was run in one of them](graph-files-with-two-readings.md)
 - [An input that was set off by a comma became a note](graph-input-spills-into-a-note.md)
 - [A graph inside a task hid a failed send](graphs-03-graph-inside-a-task.md)
@@ -204,6 +209,7 @@ names, so search the whole page too.
 - [A rank was restarted on a host with SIGTERM, and a job's only rank had no last save](drains-restart-on-a-doomed-host.md)
 - [A save whose files failed at their close was confirmed](failed-close-was-confirmed.md)
 - [One process that could not be started ended the launcher in a resume](failed-start-ends-a-resume.md)
+- [`finish` deleted the checkpoint of a result that a filter or a job of one could not get written](finish-misses-a-filters-result.md)
 - [A save was confirmed although one rank's writes stayed private](folders-01-private-writes.md)
 - [Ranks that left early, without `finish`, failed the job](folders-05-early-leavers.md)
 - [A crash within 2 s of a close lost a checkpoint in memory](folders-06-crash-soon-after-a-close.md)
@@ -250,6 +256,8 @@ names, so search the whole page too.
 - [A queued `save` dropped the committed checkpoint](legacies-02-queued-save-drops-the-committed-one.md)
 - [A failed save's images took the room of the confirmed ones](legacies-03-failed-save-takes-the-room.md)
 - [A mount behind a link, or a packed checkpoint, gave `fresh`](linked-mount-point-gave-fresh.md)
+- [A cut of 34 to 39 s lost a checkpoint in memory, and a lost pair held up a job for 39 s](long-cut-loses-the-last-copies.md)
+- [A lost host took the lines of saved steps along, and the job gave 0](lost-host-takes-saved-lines.md)
 - [On NFS, a job resumed from a folder that had been moved away](moved-folder-was-resumed.md)
 - [A replaced rank 0 put an old checkpoint over a newer one](new-tomography-stale-root.md)
 - [A job that a rank had submitted could not resume](next-job-inherits-a-resume.md)
@@ -273,11 +281,13 @@ names, so search the whole page too.
 - [The replacement of a rank that had closed was offered no copies](recoveries-01-restarted-leaver-gets-no-copies.md)
 - [Each recovery left more old copies in memory](recoveries-pile-up-old-copies.md)
 - [A restart hid a loss during `finish`, or did all the work again](restart-hides-a-loss-in-finish.md)
+- [A fault amid a drain dropped the copies with the hosts that stay](restore-drops-the-stayers-copies.md)
 - [A resume started from step 0, or took back a folder that it had lost](resume-forgets-its-run.md)
 - [A resume went back to the folder's checkpoint, and did not tell the program](resume-hides-a-step-back.md)
 - [A job that had resumed and finished gave 1 for a rank that it had left out](resumed-job-fails-for-a-left-out-rank.md)
 - [`landfall retire` took the last copies from a job that keeps its own](retire-takes-a-programs-own-copies.md)
 - [`landfall retire` destroyed a checkpoint in memory](retire-takes-the-last-copies.md)
+- [A job on one host did not resume if a stopped rank had just been retired](retired-child-blocks-a-resume.md)
 - [A save after a failed restore deleted the checkpoint](save-after-a-failed-restore.md)
 - [A save was confirmed in a folder that was not shared](saves-01-unshared-folder.md)
 - [A leader without the mount restored `fresh`](saves-02-missing-mount.md)
@@ -348,6 +358,7 @@ names, so search the whole page too.
 - [After a takeover, `add` waited for the agent of a drained host](drains-03-add-waits-for-an-old-agent.md)
 - [As a container's first process, an agent reaped no orphans](first-process-leaves-zombies.md)
 - [A spare took a living script's rank, or failed before its stage began](gates-03-spares-between-stages.md)
+- [The launcher removed empty folders among a rank's results](guardian-removes-a-results-empty-folders.md)
 - [A spare forked an old copy of the log](keeper-07-spare-forks-an-old-log.md)
 - [Past 48 MB of ledger, no agent could take over](large-ledger-ends-all-takeovers.md)
 - [Ctrl-Z ended a job on several hosts](launcher-06-ctrl-z.md)
@@ -359,6 +370,7 @@ names, so search the whole page too.
 - [Two short outages ended every rank while the launcher's output was unread](leftovers-02-unread-output-and-an-outage.md)
 - [The launcher gave a host up too late, or too soon](leftovers-03-silent-hosts.md)
 - [The launcher waited for a stopped program behind a wrapper](leftovers-06-stopped-behind-a-wrapper.md)
+- [A host's new agent is sent away for the last one's notice](new-agent-gets-the-last-ones-notice.md)
 - [With the user's own `LANDFALL_JOB_ID`, one dropped ssh connection ended the job](new-dropped-connection-under-the-users-id.md)
 - [Under `--hosts --restart`, the launcher killed healthy ranks as hung](new-healthy-ranks-killed-as-hung.md)
 - [A large hosts file hung a remote rank's start](new-hosts-file-cut-short.md)
@@ -410,15 +422,19 @@ names, so search the whole page too.
 - [A cut in the middle of `readmit` left the replacement waiting](135-half-readmitted.md)
 - [A verdict waited behind a flood of `inspect` calls](145-verdicts-behind-posts.md)
 - [A failed restart, hosts from a pipe, and a folder with a blank went wrong](155-launcher-edges.md)
+- [A keeper that stands still holds a retirement back](a-stalled-keeper-holds-a-retirement-back.md)
 - [`landfall abort` gave 0 although the job ran on](abort-that-tells-nobody-gives-0.md)
 - [Five flaws of the keeper's new rules](anchors-01-flaws-of-the-new-rules.md)
 - [The keeper retired running ranks before every verdict was in](blame-before-every-verdict.md)
+- [A cleaner fails a local job that commits and has no recovery](cleaner-fails-a-commit.md)
 - [A collective of an old view failed a drain in the next](clients-07-old-view-fails-drain.md)
 - [On a full disk, a job could not be aborted](commands-01-full-disk-blocks-abort.md)
+- [After a takeover, each commit waited 40 ms](commits-wait-for-a-delayed-acknowledgement.md)
 - [The remedy for a late keeper did nothing, or retired a healthy replacement](copies-05-no-way-to-excuse-a-founder.md)
 - [Aborts that waited for the keeper did not hold](copies-07-aborts-that-wait.md)
 - [Two keepers counted one rank's pledge, and the job split](copies-10-a-pledge-counted-by-two-keepers.md)
 - [After a crash of the keeper's host, no new keeper started](crash-emptied-the-job-folder.md)
+- [With the stated descriptor limit no view began, and nothing said why](descriptor-limit-starves-the-keeper.md)
 - [A keeper that was killed while busy left no legacy](everything-01-busy-keeper-leaves-no-legacy.md)
 - [The recovery loop died in an outage of the keeper](example-died-in-a-keeper-outage.md)
 - [A retired leader woke, and shut out the next job](folders-03-retired-leader-publishes.md)
@@ -490,6 +506,7 @@ names, so search the whole page too.
 - [The operator's word is refused beside a second keeper and an old folder](operator-reads-an-old-folder-beside-a-standby.md)
 - [A replacement behind a damaging link joined late](paths-05-the-one-relay-of-a-silent-call.md)
 - [A pending commit was entered again in the next view, and a real one was then lost](pending-commit-enters-the-next-view.md)
+- [A host that returns just after a commit undoes a step](plan-is-applied-at-an-old-commit.md)
 - [A stale stage barred later ones, and misled `retire`](pledges-01-stale-stage.md)
 - [`retire --dead` succeeded without retiring, or retired and failed](pledges-02-retire-and-its-status-disagree.md)
 - [A late keeper gave no first view once most founders were restarted](pledges-03-restart-under-a-late-keeper.md)
@@ -509,6 +526,7 @@ names, so search the whole page too.
 - [A replacement's revocation missed a rank that had readmitted it](revocation-misses-a-readmitting-rank.md)
 - [Rounding cleared the suspicion of a dead rank, and a commit failed after 10.7 s](rounding-cleared-the-suspicion-of-a-dead-rank.md)
 - [A crash that always came at the same step was restarted for ever](same-crash-is-restarted-for-ever.md)
+- [Of hosts that return from an outage, the slower one is retired](second-late-host-is-retired.md)
 - [Five faults in and beside the keeper's latest fixes](silences-01-faults-in-the-keepers-fixes.md)
 - [A cleaner of TMPDIR stopped restarts and later stages](sites-11-cleaner-of-tmpdir.md)
 - [A stage without views lacked a rank, and the status was 0](sites-14-later-stage-lacks-a-rank.md)
@@ -549,6 +567,7 @@ names, so search the whole page too.
 - [After a cleaner, another user could have a rank overwrite its user's files](another-user-takes-a-cleaned-folder.md)
 - [A hiccup at a stage's deadline, or an old log, fails a join (open)](blames-02-faults-at-a-joins-deadline.md)
 - [The new limit on joins held up urgent and healthy gets](blocks-01-join-limit-holds-gets.md)
+- [With frequent changes of members, no write reached the folder](changes-starve-the-folder.md)
 - [A working folder behind a link was not found on the hosts](commands-05-working-folder-behind-a-link.md)
 - [`add` refused a host's own line of the hosts file](commands-07-add-refuses-the-hosts-own-line.md)
 - [A `std::new_handler` that was set after `join` made a shortage fatal](core-14-later-new-handler.md)
@@ -564,6 +583,7 @@ names, so search the whole page too.
 - [A folder that came back late split the job](keeper-02-late-folder-splits.md)
 - [Under `--link`, a crash during a swap of the job folder forked the log](known-crash-during-restore-under-link.md)
 - [A second `mpirun` got the first one's job id](launcher-10-mpirun-id-reused.md)
+- [The ledger kept every roster of every stage](ledger-keeps-every-roster.md)
 - [The next stage missed a rank that had moved between stages](leftovers-04-moved-ranks.md)
 - [Two programs that are given one name become one job](leftovers-08-programs-of-one-name.md)
 - [With a hosts file and no rank, a process ran alone](new-hosts-without-rank.md)
@@ -576,6 +596,7 @@ names, so search the whole page too.
 - [A link that damages packets kept ranks from joining](record-04-damage-ends-the-search.md)
 - [A typed secret was cheap to guess from a recorded handshake](record-R46-cheap-guesses.md)
 - [A rename that NFS repeated failed `join`](repeated-rename-failed-join.md)
+- [Results under names such as `volume-0` are removed from the job folder](results-with-familiar-names-are-removed.md)
 - [A rank that ran as root could not join a user's job](root-rank-refuses-its-users-folder.md)
 - [A relative folder moved with `chdir`](saves-08-relative-folder.md)
 - [Two scripts of one interpreter, or two programs with an exchange, become one job](scripts-and-exchanges-mix.md)
@@ -606,6 +627,7 @@ names, so search the whole page too.
 - [`close` did not return a collective's failure](clients-06-collective-unheard-at-close.md)
 - [`all_gather` did not compare types](clients-09-gather-other-types.md)
 - [An allreduce with a function gave its members different bits](function-sums-in-the-workers-environment.md)
+- [With many collectives pending, errors came after 12 to 36 s](many-collectives-fail-late.md)
 - [A multicast ignored `exact_size` and `header`](multicast-ignores-its-options.md)
 - [An allreduce with a bad buffer killed the rank that combined](new-allreduce-bad-buffer.md)
 - [A group's multicast to any rank waited for the whole job](new-multicast-to-any.md)
@@ -619,7 +641,9 @@ names, so search the whole page too.
 
 ## The store
 
+- [Askers of small blocks made an owner grow without a bound](askers-grow-an-owner.md)
 - [A get that came before its block lost its priority](blocks-04-early-get-loses-priority.md)
+- [After 2^32 calls, a call could get the reply to another](call-numbers-wrap-onto-a-pending-call.md)
 - [A copy ahead of a drain bound a reference to a missing store](checkpoint-a-store-that-is-not-there.md)
 - [A failed get whose callback was queued left the status 0](endings-05-failed-get-unheard-at-exit.md)
 - [A paused owner was flooded, and a trickle of slow blocks held up other gets](endings-09-line-of-fetches.md)
@@ -778,6 +802,7 @@ names, so search the whole page too.
 - [A handler that chained as documented was killed](core-10-chained-handler-killed.md)
 - [A handler that was put back broke the guard](core-11-handler-put-back.md)
 - [A slow page pauses other small messages (open)](core-16-slow-pages-pause-others.md)
+- [Completions with none of the program's code waited for a worker](empty-completions-wait-for-a-worker.md)
 - [A posting thread read its send after handing it over](express-send-read-after-its-claim.md)
 - [A callback's tasks never ran once every worker was in block_on](graphs-04-left-tasks.md)
 - [A SendNode's delivered send held drains until a worker was free](graphs-08-send-node-holds-drains.md)
@@ -799,6 +824,7 @@ names, so search the whole page too.
 - [Each rank got SIGTERM two or three times](sigterm-comes-twice.md)
 - [A crash with a core dump cost a healthy host](slow-core-dump-costs-the-host.md)
 - [An interpreter's code and option values were taken for its script](spawned-python-workers-are-refused.md)
+- [Two scripts lose their premises on crowded cores](tests-two-scripts-outrun-their-premises.md)
 - [The urgent readers inherited a background worker's class](urgent-readers-in-the-background.md)
 - [A slow page in an urgent send stopped the engine](urgent-slow-page-stops-the-engine.md)
 
@@ -873,6 +899,7 @@ names, so search the whole page too.
 - [Parked sends behind a synchronous one never got room](teams-09-behind-a-synchronous-send.md)
 - [A part that was made again with `prepare --only` was refused](upgrades-06-part-prepared-again.md)
 - [An urgent message slipped into a cancelled receive](urgent-copy-passes-a-cancel.md)
+- [After 2^32 urgent messages, one could pass an earlier one of its tag](urgent-match-outlives-a-lap.md)
 - [An urgent receive was confirmed and never called back](urgent-reader-declines-the-engines-job.md)
 
 ## Other
@@ -885,9 +912,12 @@ names, so search the whole page too.
 - [Slow, stale and local names kept a job from starting](156-names.md)
 - [C's options did not override the environment](159-c-options-override.md)
 - [A firewall's resets passed for a crash](R29-resets-pass-for-a-crash.md)
+- [A host's processes enter a large job one at a time](a-hosts-processes-enter-one-at-a-time.md)
 - [`attach` believed another user's files](attach-believes-another-user.md)
+- [A job on one host started afresh on a bare mount point](bare-mount-of-one-host.md)
 - [A new job with both levels did not start if one host lacked the mount](both-levels-need-every-mount.md)
 - [Commands hid the cause](commands-06-causes-are-hidden.md)
+- [A rank that leaves as planned counts as finished, and its successor undoes work](dismissed-rank-counts-as-finished.md)
 - [Ranks that left with 0 did not count against `--min-ranks`](early-leavers-pass-min-ranks.md)
 - [Eight fresh schedules with shards failed](eight-schedules-with-shards.md)
 - [A failure that `main` returns past its node becomes 79 (open)](endings-11-return-3-becomes-79.md)
