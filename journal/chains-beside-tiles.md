@@ -55,7 +55,17 @@ wrote the confirmation and gave the engine back, for 51 us, before it ran the ca
 | Two quiet runs | 1.61, 1.63 | 1.53, 1.56 | 1.53, 1.57 | 1.47, 1.51 |
 
 The bold ones apply while `ChainWatch` sees a chain. In the noisy series, the three together took `pair` from 2.15, 2.29 and 2.34 to 2.07, 2.15 and 2.18, and `trio` from 2.25, 2.27 and 2.40 to 1.98, 2.17 and 2.25.
-Three further shapes were kept out of the tuning.
+
+These shapes were kept out of the tuning, and ran once the rules were final, on a quiet host.
+
+| Times the bound in three runs; record p99 in ms | Without | With |
+|---|---|---|
+| The gate's `chain-beside-tiles-2x12` | 1.60, 1.60, 1.66; 0.84 | 1.43, 1.49, 1.57; 0.48 |
+| A hub with tiles for two ranks, and tasks of 300 us | 1.60, 1.63, 1.67; 0.81 | 1.53, 1.54, 1.66; 0.44 |
+| Two ranks with tiles for a third, and tasks of 50 us | 2.61, 2.62, 2.76; 0.28 | 2.56, 2.63, 2.71; 0.23 |
+| Tiles of 256 MiB both ways, and tasks of 500 us | 1.36, 1.39, 1.39; 0.45 | 1.37, 1.39, 1.39; 0.47 |
+
+So two of four gain. In two runs each, `cg-2x16` was level, `seismic-2x16` took 1.52 and 1.53 s against 1.57 and 1.58, and `path-2x16` 1.63 twice against 1.56 and 1.62. I take both for noise.
 
 **Two flows for every crowded stream lost.** They gained on the quiet host: `path-2x16` took 1.47 s against 1.57, and `link-out-2x16` 1.71 against 1.77. But in the noisy series `tiles` gave 7.3 Gbit/s against 9.2 of 10, and 8.2
 against 14.8 of 25. No trial widened them, since none runs while a crowded stream has more flows than trials have chosen. Beside a chain, trials now start from two. With that mended for all streams, this deserves another try.
@@ -81,9 +91,9 @@ About 150 us, where shared memory has 60 and `bare` 125.
 | `link-out-2x16` | 1.76, 1.77 | 1.71, 1.72 | 1.78, 1.79 |
 
 - **`path-2x16`** did lose its reserved cores, and with them came the rules for a crowded stream. My reading is that its urgent blocks then share the link with 8 ms of granted routine chunks. Seismic
-  [needs that window](the-control-threads-share.md), so the rule to try is in the patch: a stream that an urgent block has just passed is not alone.
+  [needs that window](the-control-threads-share.md), so I tried ending it only for 20 ms after an urgent block has passed. That gave 1.55 twice, which is within the noise, and was not kept.
 - **`seismic-2x16`.** Of the slowest 2% of its records, 81% had been pulled behind tiles, for 7 ms. Since [that ended](windows-on-paths-with-jitter.md), none is, and the p99 is 3.4 ms (noisy). They now wait for turns of 1 to 2 ms at
   each end, during which the control thread runs and does not wait. Two reserved cores gave 1.9 ms on the long graph, so the rest is probably the link's soft interrupts within those turns. That was not shown.
 - **Bursts at a rank of 24 cores** (`volleys-fat`) have a p99 of 55 to 59 ms, and a p90 of 5. All of the slowest are in the *first* burst, and wait in the sender's queue. For 50 ms the rank posts 550 records a millisecond and writes 100,
-  while its neighbours idle. An engine that is split from the start gives 26 ms, and with 150 ms between bursts of 10,000, 13 against 32. So the split comes late, and the first one is slow. I suspect the new threads' and tables' first
+  while its neighbours idle. An engine that is split from the start gives 26 ms, and with 150 ms between bursts of 10,000, 13 against 32. Judging the load after 3 ms and not 10 gave 52 against 49, so it is the first split itself that is slow. I suspect the new threads' and tables' first
   use of memory, and did not trace it.
