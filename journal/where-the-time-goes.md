@@ -133,9 +133,4 @@ landfall replay graph.csv --cores 4 --link 10gbit --breakdown FILE
 
 The hub never waits, and the other ranks wait for it. So the 10 s over the limit are its CPU: 7.5 s for the progress threads, of which three fifths are in the kernel, and 2.5 s for posts, callbacks and the runner.
 
-## The questions after 0.6
-
-1. How far is the main job from its limit and from bare TCP on the same machines, and how does a tuned UCX fare there? Only about 500 machines can say.
-2. Which set-up of UCX is the best between machines, and what does a hub's CPU go to? Eight machines answer both, and rehearse the scripts.
-3. What do the new rules for jittery paths gain between separate kernels? The same eight answer that.
-4. Which phases make up the stall of a drain, an addition and a lost keeper on 4,096 ranks?
+[The table after 0.6](where-the-time-goes-after-0.6.md) adds bare TCP and UCX on the same machines.
