@@ -367,3 +367,31 @@ The library of d575b9c, the first that ran a graph, in turn with f725f5cc under 
 | `fat 50us` | 136,400 | 534,200 | 3.9 times | 641,800 |
 | `seismic-8x4-long`, s | 7.04 | 5.82 | 17% less time, and a quarter of the time beyond the floor | 5.40 |
 | Its records' p99, ms | 4.2 | 2.2 | | |
+
+## 0.6 against the speed work after it
+
+d65e4846 and e41b69fa ran in turn, three times each, on a quiet host of 32 EPYC cores. The hypervisor took 0.6 cores during the graphs, and 0.1 otherwise. These are the 47 rows that 0.6 can run.
+The seven others were timed by their authors. **The gate called no row a loss, and none a gain.** A row that is not listed moved by 3% or less, or its p99 by 10% or less.
+
+| Row | 0.6: median, worst | After | Change |
+|---|---|---|---|
+| `seismic-congested`, the slowest record, ms | 713, 717 | 10.7, 13.0 | -99% |
+| `seismic-2x16-long`, s | 6.05, 6.60 | 5.74, 5.91 | -5% |
+| Its p99, ms. The aim is 1.6 | 4.72, 7.01 | 4.26, 4.39 | -10% |
+| `rate-50k`, M/s | 0.825, 0.764 | 0.883, 0.850 | +7% |
+| `rate-1k`, M/s | 0.717, 0.684 | 0.770, 0.725 | +7% |
+| `capped-flows`, s | 0.794, 0.904 | 0.729, 0.792 | -8% |
+| `lsqr-small`, ms | 1.45, 1.45 | 1.39, 1.48 | -4% |
+| `tiles-urgent`, p99 ms | 2.44, 3.50 | 2.09, 2.68 | -14% |
+| `seismic-8x4-long`, p99 ms | 2.36, 2.56 | 2.75, 2.75 | +17% |
+| `fat-150us`, p99 ms | 1.73, 2.48 | 2.08, 2.15 | +20% |
+| `fat-50us`, k/s | 544, 530 | 522, 475 | -4% |
+| `tiles-25g`, Gbit/s | 16.9, 15.4 | 16.2, 15.6 | -4% |
+| `rate-3-senders`, M/s | 1.10, 1.06 | 1.03, 1.00 | -6% |
+| `capped-records`, M/s | 0.100, 0.088 | 0.090, 0.090 | -10% |
+| `shared-link`, Gbit/s | 0.99, 0.81 | 0.89, 0.84 | -10% |
+| `start-512`, s | 0.817, 0.838 | 0.918, 0.923 | +12% |
+| `after-pause`, ms | 5.62, 6.61 | 6.53, 6.62 | +16% |
+| `shallow-port`, ms | 2.02, 2.16 | 2.12, 2.15 | +5% |
+
+The changes for the worse are within the gate's noise. But the new median is beyond 0.6's worst run for `start-512`, `fat-50us`, `rate-3-senders` and the p99 of `seismic-8x4-long`, so those may be real. None was traced.

@@ -120,6 +120,14 @@ void Peers::add_in_turn(Line& line, Rank rank, std::int32_t priority, const Cont
   charge_ += charge;
 }
 
+/// At one priority, asks and grants take turns. So a stream of either starves neither.
+bool Peers::is_turn_of_an_ask(Line& line) {
+  if (line.grants.empty()) return true;
+  const std::int32_t ask = line.asks.begin()->first;
+  const std::int32_t grant = line.grants.begin()->first;
+  return ask == grant ? ++line.ties % 2 == 1 : ask > grant;
+}
+
 /// A full window holds up no grant, or two ranks that ask each other would both wait.
 void Peers::add_waiting(Line& line, Rank rank) {
   auto& buckets = line.buckets_to_ask_again;
@@ -127,7 +135,7 @@ void Peers::add_waiting(Line& line, Rank rank) {
     add_in_turn(line, rank, top_priority, AskAgain{buckets.extract(buckets.begin()).value()});
   while (has_room(line)) {
     const bool may_ask = !line.asks.empty() && !is_window_full(line);
-    if (may_ask && (line.grants.empty() || line.asks.begin()->first > line.grants.begin()->first)) {
+    if (may_ask && is_turn_of_an_ask(line)) {
       const Ask ask = line.asks.extract(line.asks.begin()).mapped();
       if (is_wanted_(rank, ask)) add_ask(line, rank, ask);
     } else if (!line.grants.empty()) {

@@ -106,6 +106,7 @@ class Peers {
     absl::btree_set<std::uint16_t> buckets_to_ask_again;
     std::size_t batches_owed = 0;
     std::size_t grants_since_answer = 0;
+    unsigned ties = 0;  ///< Between the priorities of an ask and a grant.
   };
 
   static constexpr unsigned most_first_asks = 8;
@@ -118,6 +119,7 @@ class Peers {
   }
   void add_in_turn(Line& line, Rank rank, std::int32_t priority, const Control& control,
                    Pinned payload = {});
+  static bool is_turn_of_an_ask(Line& line);
   void add_waiting(Line& line, Rank rank);
   void add_ask(Line& line, Rank owner, const Ask& ask);
   void add_next_grant(Line& line, Rank rank);

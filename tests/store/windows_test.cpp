@@ -108,6 +108,21 @@ TEST(AskWindows, EndWithTheirSessionAlthoughNoGetIsLeft) {
   EXPECT_THAT(job.ends, ElementsAre(Pair(ErrorCode::ok, 1), Pair(ErrorCode::cancelled, window)));
 }
 
+TEST(AskWindows, LetAnOwnerAskDuringAStreamOfGrants) {
+  constexpr int stream = 8 * window;
+  Askers job(2);
+  job.publish({0, 0});
+  job.publish({1, 0});
+  for (int count = 0; count < stream; ++count) job.get(1, {0, 0});
+  while (job.network.machine(0).peers().waiting_grants() < window / 4)
+    ASSERT_TRUE(job.network.run_next());
+  for (int count = 0; count < 2; ++count) job.get(0, {1, 0});
+  while (job.network.machine(0).snapshot().pending_gets > 0) ASSERT_TRUE(job.network.run_next());
+  EXPECT_LT(job.ends[ErrorCode::ok], 2 * window);
+  job.run();
+  EXPECT_THAT(job.ends, ElementsAre(Pair(ErrorCode::ok, stream + 2)));
+}
+
 TEST(AskWindows, LeaveNoGetPendingBetweenRanksThatAskEachOther) {
   constexpr BlockKey keys = 4;
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
