@@ -67,7 +67,7 @@ Each has a row in the known issues, and its script is expected to fail.
 
 | Find or lead | Outcome |
 |---|---|
-| Seed 4 of `campaign/random_blows.under_agents` | [Mended](bugs/long-cut-loses-the-last-copies.md). Work resumes after 11.3 s |
+| Seed 4 of `campaign/random_blows.under_agents` | Open. [A fix](bugs/near-folder-drops-confirmed-steps.md) lost confirmed steps, and was undone |
 | A fault between a notice and the change | [Shown and mended](bugs/restore-drops-the-stayers-copies.md) |
 | The git repository, and `awk` | [Mended](bugs/guardian-removes-a-results-empty-folders.md) |
 | `keeper/slow_job_folder_skips_all_saves` | Open. [Mending on another thread](patches/mend-beside-the-keeper.patch) cut the skipped saves from 3 of 3 to 1 of 3, in one run each. By a count from the code, a commit alone takes about two dozen requests, which fill its 6 s. The keeper would have to write its log behind. Each skipped save is reported |

@@ -33,12 +33,6 @@ void Background::note_restored() {
   written_at_ = Clock::now();
 }
 
-bool Background::is_within(Clock::duration lag) {
-  const std::scoped_lock lock(mutex_);
-  return interval_ < std::chrono::floor<std::chrono::milliseconds>(lag) && written_at_ &&
-         Clock::now() - *written_at_ < lag;
-}
-
 void Background::begin(const Label& last, std::uint64_t nonce, bool outlives_views) {
   await();
   write_ = std::make_unique<Write>(

@@ -31,8 +31,6 @@ class Background {
   [[nodiscard]] Status status();
   /// The folder's newest is what the work has just gone on from, so the interval begins.
   void note_restored();
-  /// Whether the folder is meant to stay less than that behind, and has.
-  [[nodiscard]] bool is_within(Clock::duration lag);
 
   // All members call these in the same order.
   /// For the checkpoint that has just been saved by that plan. The write outlives the view only if

@@ -84,11 +84,6 @@ class Copies {
   /// The folder has the step of the checkpoint with this nonce, so its copies are never the last.
   void note_in_folder(std::uint64_t nonce) { nonce_in_folder_ = nonce; }
   [[nodiscard]] bool is_in_folder(std::uint64_t nonce) const { return nonce == nonce_in_folder_; }
-  /// The folder is so little behind it that to redo the work costs less than to wait for a copy.
-  void note_near_the_folder(std::uint64_t nonce) { nonce_near_the_folder_ = nonce; }
-  [[nodiscard]] bool is_worth_a_wait(std::uint64_t nonce) const {
-    return !is_in_folder(nonce) && nonce != nonce_near_the_folder_;
-  }
 
  private:
   struct Unfinished {
@@ -101,7 +96,6 @@ class Copies {
   void replace(const ImageName& name, std::shared_ptr<const KeptPart> kept);
 
   std::atomic<std::uint64_t> nonce_in_folder_ = 0;
-  std::atomic<std::uint64_t> nonce_near_the_folder_ = 0;
   mutable std::mutex mutex_;
   Images images_;
   std::map<ImageName, Unfinished> unfinished_;

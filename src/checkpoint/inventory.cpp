@@ -33,7 +33,7 @@ std::optional<Label> label_in(std::string_view note) {
 std::optional<wire::KeptCopies> list_for_the_keeper(const Copies& copies, std::string_view note) {
   const std::optional<Label> label = label_in(note);
   if (!label) return std::nullopt;
-  if (!copies.is_worth_a_wait(label->nonce)) return wire::KeptCopies{};
+  if (copies.is_in_folder(label->nonce)) return wire::KeptCopies{};
   wire::KeptCopies list{.all_parts = label->parts};
   for (const auto& [name, image] : copies.images_of(*label))
     list.parts.push_back(static_cast<std::uint32_t>(name.part));

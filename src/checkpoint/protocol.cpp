@@ -5,7 +5,6 @@
 #include "checkpoint/failure.hpp"
 #include "checkpoint/inventory.hpp"
 #include "checkpoint/own_output.hpp"
-#include "membership/last_copies.hpp"
 #include "membership/removing_commit.hpp"
 #include "node/inner_posts.hpp"
 
@@ -421,8 +420,6 @@ Protocol::Outlook Protocol::save_in_memory(Save& save) {
   // An only member that leaves has nobody to give its copy to, and ends the job.
   const bool is_alone = group_->view().members().size() == 1;
   keep_on_two_hosts(plan.label, captured, is_alone ? std::vector<Rank>() : outlook.leaving);
-  if (background_ && background_->is_within(membership::longest_outage({})))
-    copies_->note_near_the_folder(plan.label.nonce);
   written_ = {plan.label, background_
                               ? note_of(two_levels_note, TwoLevels{plan.label, status.standing})
                               : note_of(saved_note, plan.label)};
