@@ -6,11 +6,11 @@
 
 **Cause.** The guardian knew Landfall's files by name alone.
 
-**Fix.** All of Landfall's files begin as private drafts. So a file must also have the mode that a new draft gets in that folder, and `network` must be a link.
+**Fix.** A numbered file must also begin as Landfall's do, and `network` must be a link. A local job has no files about hosts.
+The first fix [went by mode](chmod-leaves-the-secret.md).
 
-**Still open** for a result that is as private, as under `umask 077`. A mark that no user sets, such as the sticky bit, would close that, but not every file
-system keeps one. A folder one level down would too, and changes where 0.6 finds its files. Neither was built.
+**Still open** for a name that the job itself reads, such as `size`, and for an empty file, which a crash can leave of Landfall's too.
+A folder one level down would close that, and changes where 0.6 finds its files.
 
-**Tests.** `launcher/results_with_familiar_names_stay`, and the expected failure `launcher/private_results_with_familiar_names_stay`.
-
-**Cost.** A file of Landfall's whose mode the user changes stays behind.
+**Tests.** `launcher/results_with_familiar_names_stay`, `launcher/private_results_with_familiar_names_stay`, and the expected failure
+`launcher/results_under_the_jobs_own_names_stay`.

@@ -44,7 +44,7 @@ struct LocalJob::State {
   std::vector<Cores> cores = cores_for(spec);
   std::string id = choose_job_id();
   // Ranks drop the blanks around a variable, such as a script's carriage return.
-  Guardian guardian{bootstrap::trim(spec.job_dir.native())};
+  Guardian guardian{bootstrap::trim(spec.job_dir.native()), Guardian::Job::local};
   std::unique_ptr<Star> star = star_for(spec, guardian);
   std::optional<GateServer> gate_server;
   std::optional<LaunchLog> log;

@@ -17,16 +17,20 @@ namespace {
 namespace fs = std::filesystem;
 
 /// Every file that Landfall makes in a job folder, by its path from there.
-constexpr const char* own_files =
-    R"(^\./(stage-[0-9a-f]{16}/)?(secret|token|size|id|started|keeper|agents|network|hosts|ports|)"
-    R"(agent-hosts|launcher|remote-launch|\.draft-[0-9A-Za-z]{6}|)"
-    R"((rank|stage-of|log|new-log|volume|abort|spare-for|dead)-[0-9]+(-in-[0-9a-f]{16})?)$)";
+std::string own_files(Guardian::Job job) {
+  return fmt::format(
+      R"(^\./(stage-[0-9a-f]{{16}}/)?(secret|token|size|id|started|keeper|network|{})"
+      R"(\.draft-[0-9A-Za-z]{{6}}|)"
+      R"((rank|stage-of|log|new-log|volume|abort|spare-for|dead)-[0-9]+(-in-[0-9a-f]{{16}})?)$)",
+      job == Guardian::Job::local ? "" : "agents|hosts|ports|agent-hosts|launcher|remote-launch|");
+}
 
 // Reads "+ GROUP" and "- GROUP" until the launcher is gone. A group that names a session stands for
 // all in that session, if /proc is that of this namespace. The second rm is for a file that a
 // dying rank made during the first. It waits inside the job folder, since that path may lead to
-// another job's by then. Only the default one may have been made again, after a cleaner. Landfall's
-// files all begin as drafts, so one that has another mode than a new draft is the user's.
+// another job's by then. Only the default one may have been made again, after a cleaner. Of the
+// numbered names a job uses only some, so such a file must also begin as an entry of the log or an
+// address does, or be empty, as after a crash.
 // A tree with any file in it stays whole, as a repository needs its empty folders.
 constexpr const char* clean_up = R"sh(
 trap '' HUP INT QUIT TERM USR1 USR2 ALRM XCPU VTALRM PROF IO PWR $(seq 34 64)
@@ -42,9 +46,13 @@ is_own() { [ ! -L "$1" ] && [ "$(stat -c %u "$1")" = "$owner" ]; }
 [ "$2" != "$1/job" ] || { is_own "$1" && cd "$2"; } || set -- "$1"
 remove() {
   [ -z "$2" ] || {
-    mode=$(stat -c %a "$(mktemp .draft-XXXXXX)") || mode=600
-    find . -maxdepth 2 \( -type l -name network -o -type f -perm "$mode" \) | grep -E "$3" |
-      xargs rm -f left-by-landfall
+    numbered='/(rank|log|volume|abort)-[0-9]+$'
+    { find . -maxdepth 2 \( -type l -name network -o -type f -size 0 ! -name network \)
+      find . -maxdepth 2 -type f ! -name network | grep -vE "$numbered"
+      find . -maxdepth 2 -type f | grep -E "$3" | grep -E "$numbered" | xargs -r head -v -c 80 |
+        grep -a -B 1 -E '^(LFLG|([0-9]+(\.[0-9]+){3}|\[[^]]*\]):[0-9]+$)' |
+        sed -n 's/^==> \(.*\) <==$/\1/p'
+    } | grep -aE "$3" | xargs rm -f left-by-landfall
     for top in * .[!.]*; do
       [ -n "$(find "./$top" \( ! -type d -o -name 'checkpoint-*' \) -print -quit)" ] ||
         find "./$top" -type d -empty -delete
@@ -65,7 +73,7 @@ remove "$@" || { sleep 1; remove "$@"; } || [ ! "$2" -ef . ] || : >left-by-landf
 /// Whether an earlier launcher has made it, and has left only the user's files there.
 bool is_left_over(const fs::path& folder) {
   if (!exists(folder / "left-by-landfall")) return false;
-  const std::regex own(own_files, std::regex::extended);
+  const std::regex own(own_files(Guardian::Job::remote), std::regex::extended);
   for (fs::recursive_directory_iterator entry(folder), end; entry != end; ++entry) {
     if (!entry->path().filename().string().starts_with("stage-")) entry.disable_recursion_pending();
     if (!is_directory(entry->symlink_status()) &&
@@ -112,13 +120,13 @@ fs::path make_scratch() {
 
 }  // namespace
 
-Guardian::Guardian(const fs::path& job_dir)
+Guardian::Guardian(const fs::path& job_dir, Job job)
     : first_scratch_(make_scratch()),
       scratch_(first_scratch_),
       job_dir_(job_dir.empty() ? scratch_ / "job" : fs::absolute(job_dir)) {
   try {
     Command command{"/bin/sh", "-c", clean_up, "landfall-guardian", scratch_};
-    if (make_job_dir(job_dir_)) command.insert(command.end(), {job_dir_, own_files});
+    if (make_job_dir(job_dir_)) command.insert(command.end(), {job_dir_, own_files(job)});
     claim_ = claim_job_dir(job_dir_);
     process_.emplace(ProcessSpec{.command = command,
                                  .environment = {{"PATH", "/usr/bin:/bin"}},

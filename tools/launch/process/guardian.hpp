@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <mutex>
 #include <optional>
@@ -14,8 +15,11 @@ namespace landfall::launch {
 /// folders that this leaves empty.
 class Guardian {
  public:
+  /// Only a remote one has files about hosts and agents.
+  enum class Job : std::uint8_t { local, remote };
+
   /// A `job_dir` that exists already must be empty and unused, and is left in place afterwards.
-  explicit Guardian(const std::filesystem::path& job_dir);
+  explicit Guardian(const std::filesystem::path& job_dir, Job job = Job::remote);
   ~Guardian();
 
   [[nodiscard]] int registry() const { return socket_.ours.get(); }
