@@ -13,6 +13,7 @@
 
 #include "checkpoint/failure.hpp"
 #include "node/inner_posts.hpp"
+#include "protocol/base/printer.hpp"
 
 namespace landfall::checkpoint {
 namespace {
@@ -23,14 +24,16 @@ using bootstrap::Mark;
 
 std::atomic<bool> has_failed_to_flush = false;
 
+bool leads_to(int file, std::uint64_t pipe) {
+  struct stat status {};
+  return ::fstat(file, &status) == 0 && S_ISFIFO(status.st_mode) && status.st_ino == pipe;
+}
+
 /// 0 if neither standard stream leads straight to that pipe.
 std::uint64_t bytes_in(std::uint64_t pipe) {
   int count = 0;
   for (const int file : {STDOUT_FILENO, STDERR_FILENO}) {
-    struct stat status {};
-    if (::fstat(file, &status) == 0 && S_ISFIFO(status.st_mode) && status.st_ino == pipe &&
-        ::ioctl(file, FIONREAD, &count) == 0)
-      break;
+    if (leads_to(file, pipe) && ::ioctl(file, FIONREAD, &count) == 0) break;
   }
   return count;
 }
@@ -67,20 +70,27 @@ void write_own_output() {
        "not all of its standard output could be written, so the checkpoint stays");
 }
 
-void await_own_lines(const BoardSlot& board, const Channel& node, const Waiter& waiter) {
+void OwnLines::await(const BoardSlot& board, const Channel& node, const Waiter& waiter) {
   for (std::size_t stream = 0; stream < BoardSlot::streams; ++stream) {
     const std::uint64_t pipe = board.if_usable().get(Mark::pipe, stream);
-    std::uint64_t wanted = UINT64_MAX;
+    if (pipe == 0) continue;
+    const std::uint64_t warnings =
+        leads_to(STDERR_FILENO, pipe) ? protocol::Printer::printed_bytes.load() : 0;
+    Stream& last = streams_.at(stream);
+    std::uint64_t written = UINT64_MAX;
+    std::uint64_t wanted = 0;
     await_launcher(node, waiter, [&](Clock::duration) {
-      const BoardSlot slot = pipe != 0 ? board.if_usable() : BoardSlot{};
+      const BoardSlot slot = board.if_usable();
       // Bytes on their way out of the pipe may count twice, so the least sum is the true one.
       const std::uint64_t unread = slot.file >= 0 ? bytes_in(pipe) : 0;
-      wanted = std::min(wanted, unread + slot.get(Mark::taken, stream));
+      written = std::min(written, unread + slot.get(Mark::taken, stream));
+      wanted = written - warnings == last.printed ? std::min(last.end, written) : written;
       if (slot.get(Mark::safe, stream) >= wanted || slot.get(Mark::pipe, stream) != pipe)
         return true;
       slot.set(Mark::wanted, wanted, stream);
       return false;
     });
+    last = {written - warnings, wanted};
   }
 }
 

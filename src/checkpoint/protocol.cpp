@@ -355,7 +355,7 @@ void Protocol::make_way(const Outlook& outlook) {
 }
 
 Plan Protocol::agree_on_plan(Save& save) {
-  await_own_lines(board_, node_, waiter_);
+  own_lines_.await(board_, node_, waiter_);
   Label last = last_;
   last.sequence = std::max(last.sequence, logged_sequence_);
   Plan plan = parts_.plan(*group_, last, save.step, std::move(save.blocks));

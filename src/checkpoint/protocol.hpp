@@ -10,6 +10,7 @@
 #include "checkpoint/copies.hpp"
 #include "checkpoint/group.hpp"
 #include "checkpoint/handover.hpp"
+#include "checkpoint/own_output.hpp"
 #include "checkpoint/parts.hpp"
 #include "checkpoint/shared_folder.hpp"
 #include "checkpoint/spreading.hpp"
@@ -103,6 +104,7 @@ class Protocol {
   Waiter waiter_;
   std::uint64_t options_hash_;
   bootstrap::BoardSlot board_ = bootstrap::BoardSlot::inherited();
+  OwnLines own_lines_;
   std::optional<SharedFolder> folder_;
   const std::shared_ptr<Handover> handover_;
   const std::shared_ptr<Copies> copies_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <cstdint>
 #include <cstdio>
 #include <mutex>
 #include <string>
@@ -14,9 +15,14 @@ namespace landfall::protocol {
 /// they come before the callbacks that follow. If none has by the second tick, another thread does.
 class Printer {
  public:
+  /// By all printers of this process.
+  static inline std::atomic<std::uint64_t> printed_bytes = 0;
+
   /// Any thread may call these two, but only the second can wait.
   void add(std::string line) {
-    lines_.push(Batch(Job::from([line = std::move(line)] { std::fputs(line.c_str(), stderr); })));
+    lines_.push(Batch(Job::from([line = std::move(line)] {
+      if (std::fputs(line.c_str(), stderr) >= 0) printed_bytes += line.size();
+    })));
   }
   void print_all() {
     const std::lock_guard lock(mutex_);
