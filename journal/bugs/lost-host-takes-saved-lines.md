@@ -12,3 +12,5 @@ and to demand the line of the step that was never saved. Nobody can know of that
 
 **Cost.** A save just after a line waits for one round trip, and in a lasting job for a sync. While an agent is stopped or cut off, so are the
 saves of its printing ranks, for up to 34 s. While nobody reads, such a save takes up to 0.25 s more.
+[That is still open](dead-link-stalls-saves.md). A step of a detached job that printed a line at first took 52 ms, since TCP held back the
+supervisor's small messages. It now takes 9 ms, and took 5 before this fix (medians of 4 s, four hosts as namespaces).
