@@ -14,3 +14,6 @@ long as any block did.
 seventh to what saves copy anyway, and nothing travels. Unmapping the holes would have split the mappings further.
 
 **Tests.** `Changes.ALastingBlockDoesNotKeepItsWholeSaveMapped` fails without the fix.
+
+**Its test** failed 4 of 30 runs on crowded cores, by up to 430 MB. It counted all address space, of which `malloc` reserves 64 MiB for each thread
+that first calls it. It now counts what can be read, as all slabs can, and passed 50 of 50.

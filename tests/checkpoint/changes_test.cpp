@@ -3,7 +3,6 @@
 #include <random>
 
 #include "checkpoint/image.hpp"
-#include "memory/resident_pages.hpp"
 #include "tests/checkpoint/job.hpp"
 
 namespace landfall::test::saving {
@@ -108,10 +107,16 @@ TEST_F(Changes, BothHoldersKeepTheVeryMemoryOfABlockThatHasNotChanged) {
 }
 
 TEST_F(Changes, ALastingBlockDoesNotKeepItsWholeSaveMapped) {
+  // Each thread that first calls `malloc` may reserve 64 MiB that cannot be read, at any time.
   const auto mapped_bytes = [] {
-    std::size_t pages = 0;
-    std::ifstream("/proc/self/statm") >> pages;
-    return pages * memory::page_bytes;
+    std::size_t bytes = 0;
+    std::ifstream maps("/proc/self/maps");
+    for (std::string range, rest; maps >> range && std::getline(maps, rest);) {
+      if (!rest.starts_with(" r")) continue;
+      bytes += std::stoull(range.substr(range.find('-') + 1), nullptr, 16) -
+               std::stoull(range, nullptr, 16);
+    }
+    return bytes;
   };
   constexpr BlockKey saves = 30;
   renew(0, 0, 16 * mib);
