@@ -281,6 +281,19 @@ TEST(HostsFile, IgnoresARosterWhoseRanksAreOutOfPlace) {
   EXPECT_EQ(joining.get().roster[0].rank, 0);
 }
 
+TEST(HostsFile, ARankWaitsForItsPortWhileTheLastStageCloses) {
+  if (!isolate()) return;
+  const JobFiles files;
+  files.write_hosts("localhost:7000 slots=2\n");
+  auto closing = try_listen({loopback_address, 7000});
+  Joining first = start_joining(files.by_hosts(0, 2));
+  first.wait_for(100ms);
+  closing = {};
+  Joining second = start_joining(files.by_hosts(1, 2));
+  EXPECT_EQ(first.get().roster[0].endpoint.port, 7000);
+  EXPECT_EQ(second.get().roster[0].endpoint.port, 7000);
+}
+
 TEST(HostsFile, RefusesWhatCannotWork) {
   if (!isolate()) return;
   const JobFiles files;

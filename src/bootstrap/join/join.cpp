@@ -128,6 +128,24 @@ std::string describe_name(const Options& options, const Directory& directory) {
       directory.assignment(options.rank) ? "LANDFALL_JOB_ID" : "folder", options.rank);
 }
 
+/// False if another process still has it at the `end`.
+bool move_to_port(Joiner& joiner, std::uint16_t port, Clock::time_point end) {
+  std::vector<Address> addresses;
+  addresses.reserve(joiner.listeners.size());
+  for (const os::Descriptor& socket : joiner.listeners)
+    addresses.push_back(local_endpoint(socket).address);
+  while (joiner.self.endpoint.port != port) {
+    joiner.rpc.stop_serving();
+    joiner.listeners = try_listen_on_all(addresses, port);
+    joiner.serve_as_joining();
+    if (!joiner.listeners.empty()) break;
+    if (Clock::now() >= end) return false;
+    joiner.rpc.wait_for(std::chrono::milliseconds(20));
+  }
+  joiner.self.endpoint.port = port;
+  return true;
+}
+
 /// Ranks that have moved to one host may be listed with the same port. So each keeps
 /// the one that it had in the last stage. Returns whether it listens there.
 bool return_to_last_port(Joiner& joiner) {
@@ -138,21 +156,9 @@ bool return_to_last_port(Joiner& joiner) {
       joiner.directory.await_listing(rank, Clock::now() + std::chrono::seconds(1)).endpoints;
   const auto is_here = [&](const wire::Endpoint& at) { return joiner.interfaces.owns(at.address); };
   if (!is_here(last) || std::ranges::any_of(listed, is_here)) return false;
-  std::vector<Address> addresses;
-  addresses.reserve(joiner.listeners.size());
-  for (const os::Descriptor& socket : joiner.listeners)
-    addresses.push_back(local_endpoint(socket).address);
   // Another of them may have taken that port for a moment.
-  while (joiner.self.endpoint.port != last.port) {
-    joiner.rpc.stop_serving();
-    joiner.listeners = try_listen_on_all(addresses, last.port);
-    joiner.serve_as_joining();
-    if (!joiner.listeners.empty()) break;
-    if (Clock::now() >= joiner.deadline())
-      give_up("port {} of rank {} is in use by another process", last.port, rank);
-    joiner.rpc.wait_for(std::chrono::milliseconds(20));
-  }
-  joiner.self.endpoint.port = last.port;
+  if (!move_to_port(joiner, last.port, joiner.deadline()))
+    give_up("port {} of rank {} is in use by another process", last.port, rank);
   return true;
 }
 
@@ -164,8 +170,12 @@ std::optional<Roster> find_founders(Joiner& joiner, const Listener& listener, bo
   }
   if (is_used) return std::nullopt;
   // Founders find each other only there, or at the ports that the hosts file gives them.
-  if (!return_to_last_port(joiner) && listener.port_conflict)
-    give_up("{}", *listener.port_conflict);
+  if (!return_to_last_port(joiner) && listener.port_conflict) {
+    // The rank's process of the last stage may still be closing.
+    const std::uint16_t port = joiner.directory.assignment(joiner.self.rank).value().port;
+    if (!move_to_port(joiner, port, Clock::now() + std::chrono::seconds(1)))
+      give_up("{}", *listener.port_conflict);
+  }
   Roster roster = gather(joiner);
   // A rank that runs already answers with the present holders. This process's copy of the log must
   // not begin with those, or no keeper would take its reports.
