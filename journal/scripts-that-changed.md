@@ -84,3 +84,24 @@ The same check found no test removed. Tests that only gained cases or lost a kno
 | `AddressSpace` sets its limit again if the use has grown | By reading, the old form raced, and the checks are the same |
 | The keepers' model | Stricter, by reading: it drops `ONE_FOLDER_EACH`, and a known failure must now hold. `NO_GATE` and `NO_WITNESS` are planted with the new rule off, each beside a control |
 | The chaos checker leaves the loss of a starved rank unjudged | It is a new excuse. Such a run gives status 3, so a test that accepts 3 passes with that loss |
+
+## Tests that changed between c1719084 and 573e922b
+
+This check too is model-made, by a model that wrote none of the changes, on four cores of a loaded machine. It read what was removed or altered in 51 files. None was deleted, and no
+checker or rule of a simulator changed. Tests that only gained cases, lost a known issue's mark or followed a renamed call are left out.
+
+| Change | Was the old form wrong? | Is the new one as strict? |
+|---|---|---|
+| `large_packets_block_the_election` uses `run_in_views` | Yes: it exited on `no_keeper`, where the manual says to ask again | **It was not,** with 2 failures in 42 on 0.6. The bug needs the bad host to answer first, so each packet of the others now takes 1 ms. It fails 12 of 12 on 0.6, and holds 120 of 120 here, 20 at once, in 23 s at most. With 3 ms it took up to 34 s, too near its limit of 40 s |
+| `rank_gets_one_sigterm_twice` sweeps in 50 ms, not 190 | **Only as a test of the fix.** Its failures were true: after a sweep of over 0.25 s a rank gets two, and the manual promises one | **No,** and a sweep nearer to that limit would fail by chance. It still fails on 0.6. The slow sweep is now a known issue, which `slow_sweep_sends_sigterm_twice` shows in 12 of 12 runs |
+| `alert_misses_full_budget` sends 100,000 records, not 50,000 | Yes: all could fit, and then no alert is due | Yes. It fails with the rules from before 7844fc8c |
+| `attach_trusts_another_users_files` forges until the files exist | Yes: it could demand a refusal with nothing to refuse | Stricter, since the forgery must succeed and `attach` has longer to fall for it. It fails on 0.6 |
+| `one_hosts_sigterm_by_name_gives_0` and `sigterm_taken_by_sigwait_gives_0` fix the order of their signals | Yes: one order rightly goes on without end | Yes, for their bug. Both fail on 0.6 |
+| `lost_agent_takes_saved_steps_lines` counts only the lines of saved steps | Yes: no promise covers the step that was never saved | Stricter: a failed job no longer passes, and it has a detached job too. It fails on the old code, with 10 lines lost |
+| `filter_hides_the_result` has twelve cases | No | Stricter. The old case is the first, with its command in a file, and still fails on the old code |
+| `stated_descriptor_limit_starves_the_keeper` wants a refusal with a number | Outdated by that refusal | Stricter: any mention of descriptors passed before. It fails on the old code |
+| `many_collectives_fail_late` finds the deepest accepted count | Outdated: its depths are now refused | The 10 s are the same. **The load is lighter,** 29,000 reductions in place of 50,000, since the product has a new limit. That may not fall below a quarter of the old depth. It fails on the old code |
+| The NFS guest grants no delegations | Yes, by reading: its mounts are one client | No check changed, but nothing tests a real recall of a delegation |
+| `RunCommand.LeavesCheckpointsInItsJobFolderForTheNextJob` makes its file with mode 0600 | Outdated: a file of another mode is now a result, and stays | Yes. `results_with_familiar_names_stay` has the other half |
+| `JobStatus` sets `uses_views` itself | Outdated by that field | The stories and statuses are the same, and each runs twice. It does not test that a rank leaves that note |
+| `keeper-scale` follows the longer period of signs of life | Outdated | It plays what ranks now do, which is a lighter load |

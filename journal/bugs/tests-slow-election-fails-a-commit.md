@@ -10,5 +10,6 @@ there is another slow path, which was not traced. Perhaps the bad host first win
 
 **Fix.** In this script the ranks use `run_in_views`. It then held in 96 of 96 crowded runs, all within 18 s.
 
-**Cost.** The script catches less. On 0.6 it fails in 2 of 42 runs, where it failed in 15 of 24, mostly with ranks that had exited.
+**Cost.** The script then caught less. On 0.6 it failed in 2 of 42 runs, where it had failed in 15 of 24, mostly with ranks that had exited.
+[With the other hosts slowed](../scripts-that-changed.md#tests-that-changed-between-c1719084-and-573e922b) it fails there in 12 of 12.
 `Elections.DoWithoutANewerLedgerThatNeverComes` tests the rule without chance.
