@@ -73,9 +73,12 @@ void Health::handle_tick() {
     handle_notice(enclosed_notices_.front().second, "only handshakes get through from there");
   }
   overlay_.handle_tick();
-  handshakes_.abandon([this](const Handshakes::Attempt& attempt) {
-    // With no socket for a rival, a dial that a relay has swallowed would wait for ever.
-    if (attempt.was_dialled && attempt.age > 50 * config_.pace() && !has_room()) return true;
+  // With no socket for a rival, a dial that a relay has swallowed would wait for ever. It must go
+  // in the time that is left between a hiccup's end and the verdict, unless the hosts are busy.
+  const Duration patience =
+      std::min(20 * config_.pace() + 4 * handshakes_.slowness(), 50 * config_.pace());
+  handshakes_.abandon([this, patience](const Handshakes::Attempt& attempt) {
+    if (attempt.was_dialled && attempt.age > patience && !has_room()) return true;
     if (!attempt.was_dialled || attempt.stage > wire::Handshake::Stage::challenge) return false;
     if (attempt.rank == config_.rank) return false;
     // Dials to the dead would otherwise hold their sockets for most of the time.

@@ -104,5 +104,21 @@ TEST(Sockets, WaitingForEverybodyKeepsNoConnections) {
   }
 }
 
+/// Swallowed calls hold all the sockets for heartbeats. Only a new one finds that the paths work.
+TEST(Sockets, AFewOutlastAHiccupOfProxiesOnTwoPaths) {
+  for (const std::uint32_t sockets : {24, 32}) {
+    sweep(3s, 4900ms, 100ms, [&](Duration duration) {
+      Script script({.size = 3, .config = {.max_sockets = sockets}});
+      for (const Rank peer : {1, 2}) {
+        script.swallow(0, peer, duration, handshake_bytes / 2);
+        script.swallow(peer, 0, duration, handshake_bytes / 2);
+        script.transfer(0, peer);
+      }
+      script.run_for(20s);
+      EXPECT_THAT(script.losses(), IsEmpty());
+    });
+  }
+}
+
 }  // namespace
 }  // namespace landfall::sim
