@@ -125,7 +125,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Model-made audits of the promises](audit.md)
 - [A model-made review from a newcomer's side](review.md)
 - [Measuring the library's memory under load](measuring-the-librarys-memory.md)
-- [The failures in large simulated schedules](large-schedules.md)
+- [The failures in large simulated schedules](large-schedules.md), and [in seventeen old seeds](failing-seeds.md)
 - [The checks of 0.4](checks-of-0.4.md)
 - [The promises, checked on 0.4](promises-checked-on-0.4.md) and [on 0.6](promises-checked-on-0.6.md)
 - [Old programs, old files and bad input, before 0.4](compatibility-of-0.4.md), and [before 0.6](compatibility-of-0.6.md)

@@ -776,6 +776,7 @@ names, so search the whole page too.
 - [`landfall_close` from another language lost sends in silence](status-close-from-another-language-was-silent.md)
 - [Under systemd or `timeout`, a host's notice did not drain it](stopped-service-skips-the-drain.md)
 - [A slow page of one block stalled all relays](store-12-slow-page-stalls-relays.md)
+- [A hiccup of proxies lost a healthy peer of a rank with few sockets](swallowed-calls-hold-the-heartbeats-sockets.md)
 - [A first host that booted before its network founded a second job](takeover-03-first-host-founds-a-second-job.md)
 - [Two short cuts, 1.2 s apart, lose the sender of a tile](two-cuts-a-second-apart-lose-a-tile.md)
 - [A slow rank was lost while its records were crossing](verdict-01-acknowledgements-behind-records.md)
@@ -823,6 +824,7 @@ names, so search the whole page too.
 - [A shard that waited for a core never got a turn](shards-02-recalled-before-each-turn.md)
 - [Each rank got SIGTERM two or three times](sigterm-comes-twice.md)
 - [A crash with a core dump cost a healthy host](slow-core-dump-costs-the-host.md)
+- [A slow sweep of signals gives each rank SIGTERM twice](slow-sweep-sends-sigterm-twice.md)
 - [An interpreter's code and option values were taken for its script](spawned-python-workers-are-refused.md)
 - [Two scripts lose their premises on crowded cores](tests-two-scripts-outrun-their-premises.md)
 - [The urgent readers inherited a background worker's class](urgent-readers-in-the-background.md)

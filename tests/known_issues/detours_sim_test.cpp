@@ -1,6 +1,7 @@
 // Detours that exist, and that the simulator shows to be found too late.
 
 #include "tests/known_issues/known_issue.hpp"
+#include "tests/sim/run.hpp"
 #include "tests/sim/scripts/script.hpp"
 #include "tests/sim/scripts/shared_relays.hpp"
 
@@ -46,6 +47,14 @@ TEST(Detour, IsFoundByManyPairsAtOnceWithFewSockets) {
   for (const std::uint32_t sockets : {22, 26}) {
     for (std::uint64_t seed = 1; seed <= 20; ++seed) share_four_relays(sockets, seed);
   }
+}
+
+/// Its relay's link fails as the direct one heals. The peer has few sockets, and turns each padded
+/// trial away before it is over.
+TEST(Detour, IsLeftForAHealedLinkWithFewSockets) {
+  const KnownIssue issue("(healthy_pair|error_deadline|no_stall): ", KnownIssue::Shows::rarely);
+  for (const Violation& violation : run_schedule(6447, nullptr, Scale::flows).violations)
+    ADD_FAILURE() << violation.rule << ": " << violation.text;
 }
 
 }  // namespace

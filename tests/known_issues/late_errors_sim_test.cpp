@@ -68,6 +68,16 @@ TEST(LateError, NotForATileWhoseOnlyRelayTurnsItsSenderAway) {
     ADD_FAILURE() << violation.rule << ": " << violation.text;
 }
 
+/// Each new connection passes little but its handshake, so one end's verdict takes seconds to reach
+/// the other. The errors take 11 and 15 s.
+TEST(LateError, NotWhenTheVerdictItselfCannotGetThrough) {
+  const KnownIssue issue("(no_stall|error_deadline|healthy_pair): ", KnownIssue::Shows::rarely);
+  for (const std::uint64_t seed : {8191, 930'428}) {
+    for (const Violation& violation : run_schedule(seed, nullptr, Scale::flows).violations)
+      ADD_FAILURE() << violation.rule << ": " << violation.text;
+  }
+}
+
 /// A link is cut, and the only relay gets nothing but handshakes from the receiver.
 TEST(LateError, NotWhenOnlyHandshakesLeaveTheReceiver) {
   const KnownIssue issue(late);
