@@ -42,3 +42,9 @@ The simulator allows 8 s of the 10. Each of these has two or more faults at once
 Of 10,000 from 5000000 in each mode, before the fix, none failed by default or with `--urgent`, two with `--bundles`, two with `--shards` and eight with `--flows`. All twelve
 break a rule about time, and eight of them stay under 10 s. Two take about 11 s, and were not read: `--flows` 5004694 and 5005882. In 5001229 and 5006294 a replacement's receive
 waits for over 16 s for another replacement, which runs but cannot finish its `join`. The checker excuses that wait for `readmit` alone.
+
+The fix moves a few seeds either way. From 6000000, `--flows` fails 48 of 50,000 with and without it, `--bundles` 3 of 20,000 in place of 4, and `--large` none of 24.
+Of the 10,000 above, `--flows` fails one more and `--bundles` one fewer. In `--bundles` 6002389 a healthy pair is lost on both builds. It looks like 6447: with
+24 sockets and a slow link, one end stays on a relay that has just failed.
+
+Seed 239 of `--flows`, which is marked as a known issue, passed already at 573e922b. Its kind still has a script.
