@@ -179,7 +179,8 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [A resume is the same run](a-resume-is-the-same-run.md), [the last copies](the-last-copies.md), and [a late rank asks for a save](a-late-rank-asks-for-a-save.md)
 - [Only proof ends an agent](only-proof-ends-an-agent.md), [founding a job](founding-a-job.md), and [the launcher in the simulator](the-launcher-in-the-simulator.md)
 - [Their checks, open finds and leads](checks-of-the-first-bug-fixes.md), and [their cost](cost-of-the-first-bug-fixes.md)
-- [Where the time goes, after 0.6](where-the-time-goes-after-0.6.md), and [grouping by senders](grouping-by-senders.md)
+- [Where the time goes, after 0.6](where-the-time-goes-after-0.6.md), [grouping by senders](grouping-by-senders.md), and [tiles between machines](tiles-between-machines.md)
+- [Checks of the speed work](checks-of-the-speed-work.md)
 - [What a record and a call had lost](what-a-record-and-a-call-had-lost.md)
 
 ## The work for 0.6

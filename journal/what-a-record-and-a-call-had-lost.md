@@ -52,8 +52,10 @@ So it is not system calls, and not the tests that the fixes added: `earlier_sess
 hardly changed and that miss the cache. A turn may release 1,024 bundles of 64 records, and then walks them to settle, to stamp, to hand
 out and to show. The last two walks are new. My guess is that each walk finds them evicted.
 
-**That guess is untested.** [The switches](patches/rate-and-call-trials.patch) build, and never got their turn on a quiet host. Two cores
-make no bundles. `trial/build` and `trial/all` run them beside 0.5.
+**A trial did not bear that out.** [The switches](patches/rate-and-call-trials.patch) ran beside 0.5 in three rounds of three runs, by `trial/build`
+and `trial/all`. The rounds' medians were 871, 756 and 591 unchanged, and 826, 895 and 660 for 0.5. No switch beat the unchanged code in all three,
+and leaving out both new walks gave 802, 711 and 629. The host was noisy in the last two rounds. In the same runs an ordinary `call` took 158 to
+190 us without its lanes and 146 to 165 with them. An urgent one took 169 to 354 without, and 193 to 641 with: so its copy costs time if no traffic is there to pass.
 
 | Switch | Trial |
 |---|---|

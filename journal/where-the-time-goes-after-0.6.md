@@ -87,4 +87,4 @@ Each series alternated the systems, at c56a3b52. Digests agreed. The medians com
 | `tiled-cholesky`, s | 2.13, from 2.08 to 2.18 | 2.08 | **1.82,** from 1.78 to 1.86 | | 0 of 5 |
 
 So where the hub's cores are the limit, Landfall loses 0.4 of what UCX does, and takes 1.23 times bare TCP. Where they are not, it loses 1.3 times as much. The hops alone are then most of the time, and are level.
-Turning off pauses, hand-offs, tail probes or the posters' own writes changed nothing beyond the noise. What remains is probably the tiles, as `tiled-cholesky` suggests.
+Turning off pauses, hand-offs, tail probes or the posters' own writes changed nothing beyond the noise. [The cost of a pull](tiles-between-machines.md) explains most of `tiled-cholesky`. The seismic graph's gap came and went in later series, and is not explained.

@@ -202,6 +202,7 @@ names, so search the whole page too.
 - [In C, a save's `released` could run after its context had been freed](c-released-outlives-its-context.md)
 - [A job that was failing for a notice took steps after its last save](commands-08-steps-after-the-last-save.md)
 - [A job waited 30 s for copies that its folder had too](copies-in-the-folder-hold-up-the-job.md)
+- [One dead link stalls all saves of a job that prints](dead-link-stalls-saves.md)
 - [A save that fails deletes a backup's lone draft (open)](drafts-01-failed-save-deletes-a-lone-draft.md)
 - [In a job of three, one drain made all saves wait for a hung folder](drain-of-a-third-waits-for-the-folder.md)
 - [A job that was told to end lost the work since its last save to the folder](drains-01-last-save-misses-the-folder.md)
@@ -256,7 +257,7 @@ names, so search the whole page too.
 - [A queued `save` dropped the committed checkpoint](legacies-02-queued-save-drops-the-committed-one.md)
 - [A failed save's images took the room of the confirmed ones](legacies-03-failed-save-takes-the-room.md)
 - [A mount behind a link, or a packed checkpoint, gave `fresh`](linked-mount-point-gave-fresh.md)
-- [A cut of 34 to 39 s lost a checkpoint in memory, and a lost pair held up a job for 39 s](long-cut-loses-the-last-copies.md)
+- [A cut of 34 to 39 s lost a checkpoint in memory](long-cut-loses-the-last-copies.md)
 - [A lost host took the lines of saved steps along, and the job gave 0](lost-host-takes-saved-lines.md)
 - [On NFS, a job resumed from a folder that had been moved away](moved-folder-was-resumed.md)
 - [A replaced rank 0 put an old checkpoint over a newer one](new-tomography-stale-root.md)
@@ -271,6 +272,7 @@ names, so search the whole page too.
 - [A result in `std::cout` was lost with the checkpoint](output-18-result-in-cout.md)
 - [`finish` waited for an answer from an agent that had gone](output-20-finish-waits-for-a-gone-agent.md)
 - [A rank that had silenced its output failed `finish`](output-21-silenced-rank-fails-finish.md)
+- [Landfall's own warning about a dead link stalled every save](own-warning-stalls-saves.md)
 - [With a long timeout, the launcher still killed the stopped holders of the last copies](patient-job-kills-stopped-partners.md)
 - [An added host lost its rack, so one rack had both copies](pool-added-host-lost-its-rack.md)
 - [A second `Checkpoints` skipped its work](public-04-second-checkpoints-skips-work.md)
@@ -381,6 +383,7 @@ names, so search the whole page too.
 - [A rank that missed its roster was taken into the next program's job (fixed under `run --hosts`)](new-slept-through-a-stage.md)
 - [A new supervisor waited 34 s for an agent that was gone](new-supervisor-waits-for-a-dead-agent.md)
 - [Under `run --hosts`, a dead rank was not noticed while its ssh lived](new-unread-output-hides-a-remote-death.md)
+- [A spare's next stage failed on a port that the last stage still had](next-stage-finds-its-port-in-use.md)
 - [The only spare's hiccup made a notice end the job](only-spare-is-silent-during-a-notice.md)
 - [The next stage missed ranks that had moved to a spare host](operator-09-next-stage-misses-moved-ranks.md)
 - [The next stage lacked a rank that a spare had taken](operator-11-next-stage-misses-spare.md)
@@ -568,6 +571,7 @@ names, so search the whole page too.
 - [A hiccup at a stage's deadline, or an old log, fails a join (open)](blames-02-faults-at-a-joins-deadline.md)
 - [The new limit on joins held up urgent and healthy gets](blocks-01-join-limit-holds-gets.md)
 - [With frequent changes of members, no write reached the folder](changes-starve-the-folder.md)
+- [After a `chmod -R`, a job left its secret and blocked the next run](chmod-leaves-the-secret.md)
 - [A working folder behind a link was not found on the hosts](commands-05-working-folder-behind-a-link.md)
 - [`add` refused a host's own line of the hosts file](commands-07-add-refuses-the-hosts-own-line.md)
 - [A `std::new_handler` that was set after `join` made a shortage fatal](core-14-later-new-handler.md)
@@ -586,6 +590,7 @@ names, so search the whole page too.
 - [The ledger kept every roster of every stage](ledger-keeps-every-roster.md)
 - [The next stage missed a rank that had moved between stages](leftovers-04-moved-ranks.md)
 - [Two programs that are given one name become one job](leftovers-08-programs-of-one-name.md)
+- [A job whose folder was moments behind dropped confirmed steps](near-folder-drops-confirmed-steps.md)
 - [With a hosts file and no rank, a process ran alone](new-hosts-without-rank.md)
 - [SIGTERM killed a rank that had just moved, and the job failed with an old folder](notice-finds-a-new-rank.md)
 - [A stage's result was only in the supervisor's memory](output-11-result-only-in-memory.md)
@@ -642,6 +647,7 @@ names, so search the whole page too.
 ## The store
 
 - [Askers of small blocks made an owner grow without a bound](askers-grow-an-owner.md)
+- [An owner's own gets starved behind a stream of its grants](asks-starve-behind-grants.md)
 - [A get that came before its block lost its priority](blocks-04-early-get-loses-priority.md)
 - [After 2^32 calls, a call could get the reply to another](call-numbers-wrap-onto-a-pending-call.md)
 - [A copy ahead of a drain bound a reference to a missing store](checkpoint-a-store-that-is-not-there.md)

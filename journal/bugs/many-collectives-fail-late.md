@@ -23,6 +23,8 @@ CPU-microseconds to fail one, on two cores of a host with a load of about 130:
 
 The loss is known after 7.3 s. So the limit leaves the errors about as long as 2^20 receives take: under 2 s on those cores.
 At the limit, the last of 29,537 reductions on 64 ranks failed after 8.6 s there, and so did the last of 209,715 sums on two.
+On a host of 32 cores, single runs gave 9.1 s for the reductions, and **10.5 s for 209,000 barriers on two ranks.** The hypervisor took 22
+CPU-seconds in the 112 s around the latter. So the limit leaves too little slack, and that is a known issue.
 
 **A wrong guess.** Leaving the line was not enough. Guards fail oldest first, so each failure handed the turn to an operation whose
 guard was still 4,096 places away, and all made the trip as before.
