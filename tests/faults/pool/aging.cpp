@@ -55,7 +55,10 @@ void work(const View& view, Checkpoints& checkpoints) {
   if (restored.state == Restored::State::finished) return;
   for (const RestoredBlock& block : restored.blocks) state[block.part] = block.bytes.as<Word>()[0];
   const std::string size = std::to_string(view.members().size());
-  if (leads) note("view " + stage + ' ' + std::to_string(restored.step) + ' ' + size);
+  const auto note_step = [&](const std::string& event, Word step) {
+    note(event + ' ' + stage + ' ' + std::to_string(step) + ' ' + size);
+  };
+  if (leads) note_step("view", restored.step);
 
   for (Word step = restored.step;;) {
     std::array<Word, 2> sums{0, leads && !std::filesystem::exists("hold") ? 1U : 0U};
@@ -72,7 +75,7 @@ void work(const View& view, Checkpoints& checkpoints) {
     }
     ++step;
     block_on_success([&](auto done) { checkpoints.save(step, blocks, std::move(done)); });
-    if (leads) note("saved " + stage + ' ' + std::to_string(step) + ' ' + size);
+    if (leads) note_step("saved", step);
     if (step == restored.step + 2) throw Exception(ErrorCode::revoked, "the view is old");
   }
   if (leads && std::filesystem::exists("end")) std::ofstream("last." + stage).put('\n');
